@@ -26,7 +26,7 @@ pub struct ReserveRecords {
     pub watchtower_count: usize,
     /// The states with an allowance table. None is older than that of a voter of the quorum.
     pub table_states: Vec<Arc<SlotState>>,
-    /// The largest [`FeeLockReport::allowance_total_sat`], or 0 if none was requested.
+    /// What the quorum's reports require beside the locks, or 0 if no total was requested.
     pub allowance_total_sat: u64,
 }
 
@@ -36,6 +36,8 @@ impl Client {
     /// A fee without a share needs a second call, with `max_total_sat`. Then only voters count that have
     /// the client's tables, with allowances of at most that total. If another watchtower may pay for one of
     /// those, they must be an update quorum, because two close quorums need not share an honest voter.
+    /// A close quorum suffices if `lock` is within the minimum lock, and `max_total_sat` covers its voters'
+    /// [`FeeLockReport::committed_sat`].
     pub async fn lock_fees(
         &self,
         lock: Option<FeeLock>,
@@ -46,6 +48,14 @@ impl Client {
         let watchtower_count = settings.watchtower_keys.len();
         let own_key = self.shared.options.identity.public_identity();
         let sent = lock.clone().unwrap_or_default();
+        let (min_lock_sat, locked_sat) = (
+            settings.compute_min_lock_sat(self.cluster()),
+            sent.compute_total_sat(),
+        );
+        // `max_total_sat` counts each other lock as at least `locked_sat`, which may be below the minimum.
+        let padding_sat =
+            min_lock_sat.saturating_sub(locked_sat) * (watchtower_count as u64).saturating_sub(1);
+        let max_total_sat = max_total_sat.map(|total_sat| total_sat.saturating_sub(padding_sat));
         let is_conflicting = |signed: &&Arc<SignedFeeLock>| {
             signed.signature.key == own_key
                 && (1..=signed.lock.version).contains(&sent.version)
@@ -81,9 +91,11 @@ impl Client {
             quorums.close
         };
         let mut table_slots = BTreeSet::new();
-        let (mut report_count, mut zero_total_count, mut allowance_total_sat) = (0, 0, 0);
+        let (mut report_count, mut allowance_total_sat) = (0, 0);
+        // The totals of the reports of which a close quorum suffices.
+        let mut sufficient_totals_sat = Vec::new();
         let deadline = self.compute_deadline();
-        while report_count < required_count && zero_total_count < quorums.close {
+        while report_count < required_count && sufficient_totals_sat.len() < quorums.close {
             let next = timeout_at(deadline, calls.next()).await.ok().flatten();
             let Some(report) = next.filter(|report| {
                 report_count + usize::from(report.is_some()) + calls.len() >= quorums.close
@@ -102,12 +114,23 @@ impl Client {
             }
             let total_sat = report.allowance_total_sat.unwrap_or(0);
             report_count += 1;
-            zero_total_count += usize::from(total_sat == 0);
+            sufficient_totals_sat.extend(match total_sat {
+                0 => Some(0),
+                _ => (report.committed_sat).filter(|committed_sat| {
+                    locked_sat <= min_lock_sat && Some(*committed_sat) <= max_total_sat
+                }),
+            });
             allowance_total_sat = allowance_total_sat.max(total_sat);
             table_slots.extend(report.table_step_counts.iter().map(|(slot, _)| *slot));
             for signed in report.locks {
                 locks.insert_lock(signed);
             }
+        }
+        if report_count < required_count {
+            allowance_total_sat = sufficient_totals_sat.into_iter().fold(0, u64::max);
+        }
+        if allowance_total_sat > 0 {
+            allowance_total_sat += padding_sat;
         }
         let (own, others): (Vec<_>, Vec<_>) = (locks.list_locks(&settings).into_iter())
             .partition(|signed| signed.signature.key == own_key);

@@ -33,6 +33,8 @@ struct LockState {
     lock: FeeLock,
     /// `None` until the voters have been asked for the lock of an earlier process.
     records: Option<ReserveRecords>,
+    /// [`FeeLocker::list_other_totals_sat`] when `records` arrived.
+    other_totals_sat: Vec<u64>,
     /// The first version of `lock` that includes that lock.
     restored_version: u64,
     /// For each fee input that has left the reserve, the height at which that was noticed.
@@ -67,8 +69,7 @@ impl FeeLocker {
         others
             .fees
             .retain(|fee| fee.get_contested_outpoint() != contested);
-        let max_sat = (state.records.as_ref())
-            .map_or(free_sat, |records| compute_max_lock_sat(records, free_sat));
+        let max_sat = compute_max_lock_sat(state.other_totals_sat.clone(), free_sat);
         max_sat.saturating_sub(others.compute_total_sat())
     }
 
@@ -84,6 +85,11 @@ impl FeeLocker {
         let lock = &mut self.state.lock().lock;
         lock.version += 1;
         lock.fees.remove(fee);
+    }
+
+    /// Removes the versions that the broadcast `fee` covers, so that replacements do not fill the lock.
+    pub fn remove_replaced_versions(&self, fee: &LockedFee) {
+        self.state.lock().lock.remove_replaced_versions(fee);
     }
 
     /// Waits until a quorum has the lock from `version` on, and [`Self::shares`] has its tables. With
@@ -162,6 +168,8 @@ impl FeeLocker {
             .lock_fees(sent, other_locks, max_total_sat)
             .await?;
         self.shares.lock().update_tables(&records.table_states);
+        let other_totals_sat = self.list_other_totals_sat(&records);
+        self.state.lock().other_totals_sat = other_totals_sat;
         self.state.lock().merge_records(records.clone());
         let is_stored = is_restored
             && records
@@ -180,8 +188,11 @@ impl FeeLocker {
     ) -> Result<u64, OnChainError> {
         let height = self.follower.get_height();
         let own_sat = lock.compute_total_sat();
-        let locked_sat = (list_other_totals_sat(records).map(|other_sat| other_sat.max(own_sat)))
-            .fold(own_sat, u64::saturating_add);
+        let locked_sat = (self
+            .list_other_totals_sat(records)
+            .into_iter()
+            .map(|other_sat| other_sat.max(own_sat)))
+        .fold(own_sat, u64::saturating_add);
         let is_current = (records
             .other_locks
             .iter()
@@ -193,6 +204,16 @@ impl FeeLocker {
             .checked_sub(locked_sat)
             .filter(|_| is_current))
         .ok_or_else(|| build_shortage(lock))
+    }
+
+    /// Lists the pending total of each other watchtower's lock, which is 0 without one.
+    fn list_other_totals_sat(&self, records: &ReserveRecords) -> Vec<u64> {
+        let depth = self.backend.get_limits().confirmation_depth;
+        (records.other_locks.iter())
+            .map(|signed| signed.lock.compute_pending_sat(&self.follower, depth))
+            .chain(std::iter::repeat(0))
+            .take(records.watchtower_count.saturating_sub(1))
+            .collect()
     }
 
     fn get_balance_sat(&self) -> u64 {
@@ -223,10 +244,8 @@ impl LockState {
         };
         let earlier_heights = std::mem::take(&mut self.spent_heights);
         let mut find_depth = |fee: &LockedFee| {
-            let other_closing = (ledger.get_spend(&fee.funding_outpoint))
-                .filter(|spend| spend.transaction.compute_txid() != fee.claimed_outpoint.txid);
-            if let Some(spend) = other_closing.or_else(|| ledger.get_spend(&fee.claimed_outpoint)) {
-                return Some(spend.depth);
+            if let Some(depth) = fee.find_spend_depth(ledger) {
+                return Some(depth);
             }
             // A view has no spends of the reserve's outputs, so this depth is a lower bound.
             (fee.input_height? <= height && ledger.get_unspent_output(&fee.fee_outpoint).is_none())
@@ -258,20 +277,8 @@ impl LockState {
     }
 }
 
-/// Lists the total of each other watchtower's lock, which is 0 without one.
-fn list_other_totals_sat(records: &ReserveRecords) -> impl Iterator<Item = u64> {
-    let totals_sat = records
-        .other_locks
-        .iter()
-        .map(|signed| signed.lock.compute_total_sat());
-    totals_sat
-        .chain(std::iter::repeat(0))
-        .take(records.watchtower_count.saturating_sub(1))
-}
-
 /// Returns the largest total of this watchtower's lock with which all locks fit in `free_sat`.
-fn compute_max_lock_sat(records: &ReserveRecords, mut free_sat: u64) -> u64 {
-    let mut others_sat = Vec::from_iter(list_other_totals_sat(records));
+fn compute_max_lock_sat(mut others_sat: Vec<u64>, mut free_sat: u64) -> u64 {
     others_sat.sort_unstable();
     loop {
         let equal_sat = free_sat / (others_sat.len() as u64 + 1);

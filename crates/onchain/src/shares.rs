@@ -110,7 +110,8 @@ impl ReserveShares {
                     )
                     && step.has_valid_checks(cluster)
             }) {
-                Arc::make_mut(table).confirm_entries();
+                // No share depends on `max_locked_sat`.
+                Arc::make_mut(table).confirm_entries(0);
             }
         }
         let (tables, mut inherited) = (

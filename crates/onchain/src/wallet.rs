@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use crate::budget::FeeBudget;
 use crate::change_split::OutputShortage;
 use crate::coins::{Coins, Lease, Unconfirmed};
+use crate::escalation::FeeAttempts;
 use crate::fee_lock::FeeLocker;
 use crate::fees::compute_fee_sat;
 use crate::{Backend, OnChainError};
@@ -47,6 +48,8 @@ pub struct Wallet {
     reserve_coins: Arc<Coins>,
     pub(super) fee_budget: FeeBudget,
     pub(super) fee_locker: FeeLocker,
+    /// The claims that this process has broadcast without limiting their fee to a replaceable one.
+    pub(super) unlimited_attempts: FeeAttempts,
     pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
 }
@@ -66,6 +69,7 @@ impl Wallet {
             fee_budget: FeeBudget::new(reserve_coins.clone(), follower.clone()),
             reserve_coins,
             follower,
+            unlimited_attempts: FeeAttempts::default(),
             output_shortage: Mutex::default(),
             funding_leases: Mutex::default(),
         }

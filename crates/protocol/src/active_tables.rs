@@ -148,6 +148,29 @@ impl ActiveTables {
             .div_ceil(1000)
     }
 
+    /// Returns what a fee must leave in the reserve if its quorum may miss the locks of `other_count`
+    /// watchtowers, beyond `min_lock_sat` for each. They can have locked what the last confirmation
+    /// counted, and the shares of allowances that were released since.
+    pub fn compute_committed_sat(&self, other_count: u64, min_lock_sat: u64) -> u64 {
+        let confirmed =
+            (self.sources.iter()).filter(|table| table.get_confirmed_version().is_some());
+        let backings = confirmed.clone().filter_map(|table| table.backing.as_ref());
+        let total_msat = (self.list_allowances())
+            .filter(|allowance| {
+                !confirmed
+                    .clone()
+                    .any(|table| table.backs_allowance(allowance))
+            })
+            .map(|allowance| allowance.amount_msat)
+            .chain(backings.clone().map(|backing| backing.confirmed_total_msat))
+            .fold(0, u64::saturating_add);
+        backings
+            .map(|backing| {
+                (backing.max_locked_sat.saturating_sub(min_lock_sat)).saturating_mul(other_count)
+            })
+            .fold(total_msat.div_ceil(1000), u64::saturating_add)
+    }
+
     /// Lists what a table with `min_height` needs before it takes over.
     pub fn list_inherited_entries(
         &self,

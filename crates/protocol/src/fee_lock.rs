@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_crypto::PublicIdentity;
 
+use crate::ledger::LedgerView;
 use crate::{Cluster, CoordinatorSignature, Refusal, Rule, Settings, Slot, Statement};
 
 /// The most fees in the locks of all watchtowers together, which then fit in [`crate::PAGE_BYTES`].
@@ -83,9 +84,42 @@ pub struct FeeLockReport {
     pub table_step_counts: Vec<(Slot, u64)>,
     /// [`crate::ActiveTables::compute_total_sat`], if the request asks for it.
     pub allowance_total_sat: Option<u64>,
+    /// [`crate::ActiveTables::compute_committed_sat`], if the request asks for the total and the
+    /// cluster has a minimum lock.
+    pub committed_sat: Option<u64>,
 }
 
 impl LockedFee {
+    /// Returns the depth of the spend of the claimed output, or of another commitment.
+    pub fn find_spend_depth(&self, ledger: &dyn LedgerView) -> Option<u32> {
+        let other_closing = (ledger.get_spend(&self.funding_outpoint))
+            .filter(|spend| spend.transaction.compute_txid() != self.claimed_outpoint.txid);
+        Some(
+            other_closing
+                .or_else(|| ledger.get_spend(&self.claimed_outpoint))?
+                .depth,
+        )
+    }
+
+    /// Tells whether the fee is confirmed at `min_depth`, or can never confirm.
+    fn has_ended(&self, ledger: &dyn LedgerView, min_depth: u32) -> bool {
+        match self.find_spend_depth(ledger) {
+            Some(depth) => depth >= min_depth,
+            // A view drops a channel long after its close. It has then lost the fee input too.
+            None => {
+                ledger.is_balance_known()
+                    && ledger.is_history_known(&self.funding_outpoint)
+                    && (self.input_height).is_some_and(|height| {
+                        ledger.get_height() >= Some(height.saturating_add(min_depth))
+                    })
+                    && ledger.get_unspent_output(&self.funding_outpoint).is_none()
+                    && !ledger.is_known_spent(&self.funding_outpoint)
+                    && ledger.get_unspent_output(&self.fee_outpoint).is_none()
+                    && ledger.get_height().is_some()
+            }
+        }
+    }
+
     /// Returns an output that all versions of the transaction, on any commitment, spend or descend from.
     pub fn get_contested_outpoint(&self) -> OutPoint {
         match self.is_anchor_spend {
@@ -109,9 +143,45 @@ impl FeeLock {
         sum_conflicts(LockedFee::get_contested_outpoint).min(sum_conflicts(|fee| fee.fee_outpoint))
     }
 
+    /// Like [`Self::compute_total_sat`], without the fees that have ended at `min_depth` on `ledger`, which
+    /// a stopped watchtower cannot remove. The caller must read the balance of `ledger` afterward.
+    pub fn compute_pending_sat(&self, ledger: &dyn LedgerView, min_depth: u32) -> u64 {
+        let mut pending = self.clone();
+        pending.fees.retain(|fee| !fee.has_ended(ledger, min_depth));
+        pending.compute_total_sat()
+    }
+
     /// Tells whether this lock restricts a confirmation at least as much as `other`.
     pub fn includes_lock(&self, other: &Self) -> bool {
-        self.min_height >= other.min_height && self.fees.is_superset(&other.fees)
+        self.min_height >= other.min_height
+            && (other.fees.difference(&self.fees)).all(|fee| {
+                self.list_versions(fee)
+                    .any(|version| version.fee_sat >= fee.fee_sat)
+            })
+    }
+
+    /// If the lock has `fee`, removes its other versions that pay no more. Neither the total nor the
+    /// height at which it falls changes.
+    pub fn remove_replaced_versions(&mut self, fee: &LockedFee) {
+        let is_replaced = |version: &LockedFee| version != fee && version.fee_sat <= fee.fee_sat;
+        let replaced = Vec::from_iter(self.list_versions(fee).copied().filter(is_replaced));
+        if self.fees.contains(fee) && !replaced.is_empty() {
+            self.version += 1;
+            for version in &replaced {
+                self.fees.remove(version);
+            }
+        }
+    }
+
+    /// Lists the fees with the outpoints of `fee`.
+    fn list_versions(&self, fee: &LockedFee) -> impl Iterator<Item = &LockedFee> {
+        let build_version = |input_height, fee_sat| LockedFee {
+            input_height,
+            fee_sat,
+            ..*fee
+        };
+        self.fees
+            .range(build_version(None, 0)..=build_version(Some(u32::MAX), u64::MAX))
     }
 
     /// Bounds the number of fees.

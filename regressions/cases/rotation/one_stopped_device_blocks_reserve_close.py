@@ -6,8 +6,6 @@ The wallet is empty, and there are two watchtowers. The table still has the allo
 
 from rotation_harness import Peers, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"got: closed False"
-
 
 def add_watchtower(cluster):
     cluster.initialize_participant("watchtower1", "watchtower1", "--exchange added")

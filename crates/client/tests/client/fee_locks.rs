@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use lnquorum_client::{Client, StepRequest};
 use lnquorum_protocol::{
-    Act, Allowance, AllowanceUpdate, FeeLock, Operation, PAYMENT_SLOT, Response,
+    Act, Allowance, AllowanceUpdate, FeeLock, LockedFee, Operation, PAYMENT_SLOT, Response,
 };
 use tokio::time::sleep;
 
@@ -107,8 +108,14 @@ async fn only_a_fee_without_a_share_beside_allowances_needs_an_update_quorum() {
         if has_allowance {
             grant_allowance(&node).await;
         }
+        let min_lock_sat = node.get_settings().compute_min_lock_sat(node.cluster());
+        let lock = FeeLock {
+            version: 1,
+            min_height: 0,
+            fees: [build_fee(min_lock_sat + 1)].into(),
+        };
         let lock_fees =
-            |max_total_sat| watchtower.lock_fees(build_lock(1, 0), Vec::new(), max_total_sat);
+            |max_total_sat| watchtower.lock_fees(Some(lock.clone()), Vec::new(), max_total_sat);
         lock_fees(Some(ALLOWANCE_SAT)).await.unwrap();
         set_reachable(&cluster, &[0, 1, 2]);
         lock_fees(None).await.unwrap();
@@ -134,6 +141,55 @@ async fn later_process_learns_the_lock_that_it_has_not_replaced() {
                 .unwrap()
                 .own_lock,
             expected
+        );
+    }
+}
+
+fn build_fee(fee_sat: u64) -> LockedFee {
+    let outpoint = OutPoint::null();
+    LockedFee {
+        funding_outpoint: outpoint,
+        claimed_outpoint: outpoint,
+        is_anchor_spend: true,
+        fee_outpoint: outpoint,
+        input_height: None,
+        fee_sat,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_quorum_accepts_the_minimum_lock_beside_all_that_the_last_confirmation_counted() {
+    let (cluster, node, watchtower) = start_with_two_watchtowers(0).await;
+    grant_allowance(&node).await;
+    let min_lock_sat = node.get_settings().compute_min_lock_sat(node.cluster());
+    cluster.set_hook(2, |_, mut response| {
+        if let Response::FeeLocks(report) = &mut response {
+            report.committed_sat = report
+                .committed_sat
+                .map(|committed_sat| committed_sat + 700);
+        }
+        Some(response)
+    });
+    set_reachable(&cluster, &[0, 1, 2]);
+    for (version, (fee_sat, max_total_sat, is_accepted)) in (1..).zip([
+        (min_lock_sat, ALLOWANCE_SAT + 700, true),
+        (min_lock_sat, ALLOWANCE_SAT + 699, false),
+        (min_lock_sat - 9, ALLOWANCE_SAT + 709, true),
+        (min_lock_sat - 9, ALLOWANCE_SAT + 708, false),
+        (min_lock_sat + 1, u64::MAX, false),
+    ]) {
+        let lock = FeeLock {
+            version,
+            min_height: 0,
+            fees: [build_fee(fee_sat)].into(),
+        };
+        let result = watchtower
+            .lock_fees(Some(lock), Vec::new(), Some(max_total_sat))
+            .await;
+        assert_eq!(
+            result.ok().map(|records| records.allowance_total_sat),
+            is_accepted.then_some(max_total_sat),
+            "version {version}"
         );
     }
 }

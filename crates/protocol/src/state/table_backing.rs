@@ -24,6 +24,10 @@ pub struct TableBacking {
     pub takeover_version: Option<u32>,
     /// `takeover_version` at the last [`crate::Operation::ConfirmAllowances`].
     pub confirmed_version: Option<u32>,
+    /// The total of the allowances at that confirmation.
+    pub confirmed_total_msat: u64,
+    /// The `max_locked_sat` of that confirmation.
+    pub max_locked_sat: u64,
 }
 
 impl AllowanceTable {
@@ -173,8 +177,10 @@ impl AllowanceTable {
     }
 
     /// Applies [`crate::Operation::ConfirmAllowances`], without its checks.
-    pub fn confirm_entries(&mut self) {
+    pub fn confirm_entries(&mut self, max_locked_sat: u64) {
+        let total_msat = self.allowances.get_total_msat();
         let backing = self.modify_backing();
+        (backing.confirmed_total_msat, backing.max_locked_sat) = (total_msat, max_locked_sat);
         backing.unconfirmed_allowances.clear();
         backing.unconfirmed_assignments.clear();
         (backing.is_upgraded, backing.confirmed_version) = (false, backing.takeover_version);

@@ -249,7 +249,9 @@ impl Draft<'_> {
             Operation::AttachChecks(_) => {}
             Operation::AssignShares(assignments) => self.assign_shares(assignments)?,
             Operation::TakeOverAllowances => self.take_over_allowances()?,
-            Operation::ConfirmAllowances { .. } => self.confirm_allowances()?,
+            Operation::ConfirmAllowances { max_locked_sat } => {
+                self.confirm_allowances(*max_locked_sat)?
+            }
         }
         // A channel that an earlier format opened with such keys can only close.
         if self.rules == RuleSet::Current

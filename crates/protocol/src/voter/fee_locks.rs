@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::records::RecordKey;
 use super::{Context, Voter};
+use crate::ledger::LedgerView;
 use crate::transition::require_evidence;
 use crate::{
     AllowanceUpdate, FeeLockReport, Missing, Operation, Refusal, Response, Rule, RuleSet,
@@ -34,6 +35,14 @@ impl Voter {
                     .compute_total_sat(validation_context)
             })
         });
+        let settings = self.get_settings();
+        let min_lock_sat = settings.compute_min_lock_sat(&self.cluster);
+        let committed_sat = (needs_total && min_lock_sat > 0).then(|| {
+            self.with_validation_context(context, |validation_context| {
+                (validation_context.get_active_tables(&table_slots))
+                    .compute_committed_sat(settings.watchtower_keys.len() as u64 - 1, min_lock_sat)
+            })
+        });
         let records = self.records.lock();
         let slots = table_slots.slots.into_iter();
         Ok(Response::FeeLocks(FeeLockReport {
@@ -42,6 +51,7 @@ impl Voter {
                 .map(|slot| (slot, records.count_steps(slot)))
                 .collect(),
             allowance_total_sat,
+            committed_sat,
         }))
     }
 
@@ -65,11 +75,12 @@ impl Voter {
     }
 
     /// Returns the largest total of one watchtower's lock.
-    pub(super) fn find_max_locked_sat(&self) -> u64 {
+    pub(super) fn find_max_locked_sat(&self, ledger: &dyn LedgerView) -> u64 {
+        let depth = self.get_settings().limits.confirmation_depth;
         (self
             .list_fee_locks()
             .iter()
-            .map(|signed| signed.lock.compute_total_sat()))
+            .map(|signed| signed.lock.compute_pending_sat(ledger, depth)))
         .fold(0, u64::max)
     }
 
@@ -126,7 +137,10 @@ impl Voter {
         validation_context: &ValidationContext,
     ) -> Result<(), Refusal> {
         for signed in self.list_fee_locks() {
-            let total_sat = signed.lock.compute_total_sat();
+            let depth = validation_context.settings.limits.confirmation_depth;
+            let total_sat = signed
+                .lock
+                .compute_pending_sat(validation_context.ledger, depth);
             Rule::FeeReserve.require_at_most(
                 "sat of a watchtower's locked fees",
                 total_sat,

@@ -6,10 +6,12 @@ use bitcoin::OutPoint;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     Act, Allowance, AllowanceUpdate, FeeLock, LockedFee, Operation, PAYMENT_SLOT, Refusal, Request,
-    Response, ShareAssignment, SignedFeeLock, VoterIndex,
+    Response, Settings, ShareAssignment, SignedFeeLock, VoterIndex,
 };
 use lnquorum_testkit::ledger::LaggingLedger;
-use lnquorum_testkit::script::{Coordinator, Disk, InProcessCluster, ScriptError};
+use lnquorum_testkit::script::{
+    ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptError, build_add,
+};
 
 use crate::life_cycle::open_channel;
 use crate::offer_statements::start_cluster;
@@ -248,4 +250,129 @@ fn assignment_is_replaced_only_after_its_ticket_is_released_and_expires_with_its
         .clone()
         .unwrap();
     assert_eq!(table.count_entry_bytes(), 0);
+}
+
+fn amend_settings(
+    cluster: &InProcessCluster,
+    node: &mut Coordinator,
+    change: impl FnOnce(&mut Settings),
+) {
+    node.settings.version += 1;
+    change(&mut node.settings);
+    let approval =
+        Arc::new((cluster.keys).approve_act(Act::Amend(node.settings.clone()), u32::MAX.into()));
+    for voter in node.targets.clone() {
+        assert_eq!(
+            node.call(voter, Request::SubmitApproval(approval.clone())),
+            Some(Response::Recorded)
+        );
+    }
+}
+
+#[test]
+fn confirmation_without_witnesses_leaves_minimum_locks_and_counts_after_an_expiry() {
+    let limits = lnquorum_testkit::build_test_limits();
+    let cluster = InProcessCluster::start(ClusterKeys::generate((3, 5, 0), limits, 1).unwrap());
+    let node = &mut cluster.connect_node();
+    let balance_sat = (cluster.ledger)
+        .get_balance(node.cluster.get_script(Account::FeeReserve))
+        .to_sat();
+    amend_settings(&cluster, node, |settings| {
+        settings.limits.fee_reserve_sat = balance_sat;
+        (settings.watchtower_keys).push(cluster.keys.identities[0].public_identity());
+    });
+    let min_lock_sat = node.settings.compute_min_lock_sat(&node.cluster);
+    let total_sat = balance_sat - 2 * (min_lock_sat + 700);
+    grant_allowance(
+        node,
+        Allowance {
+            amount_msat: total_sat * 1000,
+            ..ALLOWANCE
+        },
+    )
+    .unwrap();
+    for operation in [
+        Operation::TakeOverAllowances,
+        Operation::ConfirmAllowances {
+            max_locked_sat: min_lock_sat + 700,
+        },
+    ] {
+        node.submit_checked_operation(operation).unwrap();
+    }
+    let next = Allowance {
+        first_htlc_id: 1,
+        amount_msat: 1_401_000,
+        cltv_expiry: 900,
+        ..ALLOWANCE
+    };
+    grant_allowance(node, next).unwrap();
+    assert_refused(node.confirm_allowances(), SHORTAGE_TEXT);
+
+    cluster.ledger.mine(ALLOWANCE.cltv_expiry);
+    node.update_allowances(AllowanceUpdate {
+        min_height: ALLOWANCE.cltv_expiry + 1,
+        ..AllowanceUpdate::default()
+    })
+    .unwrap();
+    let request = Request::LockFees {
+        locks: Vec::new(),
+        needs_total: true,
+    };
+    let response = (cluster.connect(cluster.keys.watchtower.clone())).call(2, request);
+    let Some(Response::FeeLocks(report)) = response else {
+        panic!("expected the fee locks, got {response:?}");
+    };
+    assert_eq!(report.allowance_total_sat, Some(1_401));
+    assert_eq!(report.committed_sat, Some(total_sat + 1_401 + 700));
+}
+
+/// Receives the HTLC of [`ALLOWANCE`].
+fn receive_htlc(cluster: &InProcessCluster, node: &mut Coordinator) {
+    let addition = build_add(0, ALLOWANCE.amount_msat, ALLOWANCE.cltv_expiry, ());
+    (open_channel(cluster, node, ALLOWANCE.slot).receive_updates(node, vec![addition])).unwrap();
+}
+
+/// An open bug: the table accepts no entry before a confirmation, which needs a new takeover.
+#[test]
+#[should_panic(expected = "ConfirmAllowances after TakeOverAllowances")]
+fn table_that_was_left_unconfirmed_takes_over_after_a_move_back() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    receive_htlc(&cluster, node);
+    node.update_allowances(AllowanceUpdate::default()).unwrap();
+    node.submit_checked_operation(Operation::TakeOverAllowances)
+        .unwrap();
+    for slot in [20, PAYMENT_SLOT] {
+        amend_settings(&cluster, node, |settings| {
+            settings.limits.allowance_slot = slot
+        });
+        grant_allowance(node, ALLOWANCE).unwrap();
+        node.submit_checked_operation(Operation::TakeOverAllowances)
+            .unwrap();
+        node.confirm_allowances().unwrap();
+    }
+}
+
+/// An open bug: a takeover needs the same allowance, not one that suffices for its HTLC.
+#[test]
+#[should_panic(expected = "Evidence(FeeReserve, 1)")]
+fn moved_table_takes_over_without_an_oversized_allowance() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    receive_htlc(&cluster, node);
+    let amount_msat = node.settings.limits.fee_reserve_sat * 1000;
+    grant_allowance(
+        node,
+        Allowance {
+            amount_msat,
+            ..ALLOWANCE
+        },
+    )
+    .unwrap();
+    node.confirm_allowances().unwrap();
+    amend_settings(&cluster, node, |settings| {
+        settings.limits.allowance_slot = 20
+    });
+    grant_allowance(node, ALLOWANCE).unwrap();
+    node.confirm_allowances().unwrap();
 }

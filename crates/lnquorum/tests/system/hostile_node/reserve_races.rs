@@ -4,12 +4,12 @@
 use bitcoin::{Amount, TxOut};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, Backing, Evidence, Operation, PAYMENT_SLOT, Request, Route, Rule,
-    RuleSet, ShareAssignment, Slot, Source, VoterKeys,
+    Allowance, AllowanceUpdate, Backing, Evidence, Operation, PAYMENT_SLOT, Request, Response,
+    Route, Rule, RuleSet, ShareAssignment, Slot, Source, VoterKeys,
 };
-use lnquorum_setup::VoterDirectory;
+use lnquorum_setup::{Name, VoterDirectory};
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{Ballot, Colluder, build_add};
+use lnquorum_testkit::script::{Ballot, Colluder, Coordinator, build_add};
 
 use super::AttackResult;
 use super::allowance_attacks::{amend_limits, grant_allowance};
@@ -317,4 +317,52 @@ fn forward_in_a_window_of_format_4_keeps_its_share_after_a_confirmation() {
     testbed.node.confirm_allowances().unwrap();
     testbed.mine_to_height(CLOSE_HEIGHT);
     assert!(is_close_paid(testbed, 2));
+}
+
+#[test]
+fn lock_keeps_one_version_of_a_replaced_fee() {
+    let testbed = &mut start_without_htlcs();
+    testbed.node.force_close(2).unwrap();
+    assert!(is_close_paid(testbed, 2));
+    let first_fee_sat = testbed.node.read_max_locked_sat();
+    for sat_per_vb in [120, 150, 200] {
+        testbed.set_feerate(sat_per_vb);
+        testbed.mine(1);
+        testbed.wait_for_watchtower_pass();
+    }
+    testbed.wait_for_watchtower_pass();
+    let directory = testbed
+        .cluster
+        .load_coordinator(Name::Watchtower(0))
+        .unwrap();
+    let request = Request::LockFees {
+        locks: Vec::new(),
+        needs_total: false,
+    };
+    let response = Coordinator::connect(&directory).unwrap().call(2, request);
+    let Some(Response::FeeLocks(report)) = response else {
+        panic!("expected the fee locks, got {response:?}");
+    };
+    let fees_sat = Vec::from_iter(report.locks[0].lock.fees.iter().map(|fee| fee.fee_sat));
+    assert_eq!(fees_sat, [2 * first_fee_sat]);
+}
+
+#[test]
+fn lock_of_a_stopped_watchtower_ends_once_its_fee_is_at_depth() {
+    let testbed = &mut start_without_htlcs();
+    testbed.node.force_close(2).unwrap();
+    assert!(is_close_paid(testbed, 2));
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.mine(testbed.node.settings.limits.confirmation_depth - 1);
+    assert!(testbed.node.read_max_locked_sat() > 0);
+    testbed.mine(1);
+    let amount_msat = testbed.get_balances_sat()[1] * 1000;
+    grant_allowance(
+        testbed,
+        Allowance {
+            amount_msat,
+            ..ALLOWANCE
+        },
+    );
+    testbed.node.confirm_allowances().unwrap();
 }

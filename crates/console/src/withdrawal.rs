@@ -116,11 +116,13 @@ impl WithdrawalOrder {
             return outputs.len();
         };
         let mut input_sat = 0;
-        for (input_count, (_, input)) in (1..).zip(outputs) {
+        for (input_count, (account, input)) in (1..).zip(outputs) {
             input_sat += input.value_sat;
             let part_count = usize::div_ceil(input_count, MAX_SPEND_INPUT_COUNT) as u64;
+            let payout_weight =
+                compute_wallet_spend_weight(1, 2) * u64::from(*account == Account::FeeReserve);
             let weight = WALLET_INPUT_WEIGHT * input_count as u64
-                + compute_wallet_spend_weight(0, 2) * part_count;
+                + (compute_wallet_spend_weight(0, 2) + payout_weight) * part_count;
             let fee_sat = compute_default_fee_limit_sat(compute_fee_sat(feerate, weight))
                 .min(self.max_fee_sat.unwrap_or(u64::MAX));
             if input_sat.saturating_sub(fee_sat + MIN_CHANGE_SAT * part_count) >= amount_sat {
@@ -149,7 +151,7 @@ impl WithdrawalOrder {
                     amount_sat: self.amount_sat.map(|_| self.get_dust_limit_sat()),
                     max_fee_sat: 0,
                 };
-                part.max_fee_sat = compute_fee_sat(feerate, part.compute_weight());
+                part.max_fee_sat = compute_fee_sat(feerate, part.compute_total_weight());
                 parts.push(part);
             }
         }

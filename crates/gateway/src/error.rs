@@ -119,6 +119,7 @@ impl From<WithdrawalError> for CallError {
             WithdrawalError::Failed(_)
             | WithdrawalError::Incomplete { .. }
             | WithdrawalError::PendingConflict(_)
+            | WithdrawalError::PendingTransfer(_)
             | WithdrawalError::Unknown(_)
             | WithdrawalError::Reserved => Code::Unavailable,
             WithdrawalError::Expired | WithdrawalError::Conflict { .. } => Code::FailedPrecondition,

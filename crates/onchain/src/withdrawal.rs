@@ -1,5 +1,7 @@
 //! Signing and broadcasting the transactions of an approved withdrawal.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use lnquorum_ledger::{ConfirmedSpend, RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
@@ -7,7 +9,7 @@ use lnquorum_protocol::{Act, Approval, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
 use crate::fees::FeeTarget;
-use crate::wallet::TARGET_BLOCKS;
+use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
 /// Why a withdrawal is not completely in the mempool.
@@ -36,6 +38,11 @@ pub enum WithdrawalError {
         "the approval has expired and the ledger lacks a transaction of it, but one that was broadcast earlier can still confirm; use `approval propose renewal FILE`, which pays nothing twice"
     )]
     Expired,
+    /// The mempool has a transfer from the fee reserve, whose payout needs its confirmation.
+    #[error(
+        "transaction {0} moves the amount from the fee reserve to the wallet; once it confirms, repeat the command to pay the recipient"
+    )]
+    PendingTransfer(Txid),
     /// The ledger did not say which of the transactions it has.
     #[error("the withdrawal's state is unknown; repeat the command, which pays nothing twice: {0}")]
     Unknown(RpcError),
@@ -90,6 +97,12 @@ pub struct WithdrawalReceipt {
 enum PartStatus {
     Unspent,
     InMempool(Txid),
+    /// The ledger has its transfer to the wallet.
+    Transferred {
+        txid: Txid,
+        fee_sat: u64,
+        is_confirmed: bool,
+    },
     Confirmed {
         txid: Txid,
         paid_sat: u64,
@@ -114,24 +127,38 @@ impl Wallet {
         let Act::Withdraw(withdrawal) = &approval.proposal.act else {
             return Err(WithdrawalError::WrongAct);
         };
-        let mut statuses =
-            (self.read_part_statuses(withdrawal).await).map_err(WithdrawalError::Unknown)?;
+        let (withdrawal, mut transfer_fees_sat) = (&mut withdrawal.clone(), BTreeMap::new());
+        let mut statuses = (self
+            .follow_transfers(withdrawal, &mut transfer_fees_sat)
+            .await)
+            .map_err(WithdrawalError::Unknown)?;
         if statuses.is_empty() {
             return Err(WithdrawalError::WrongAct);
         }
         let confirmation_depth = self.backend.get_limits().confirmation_depth;
         // Once the ledger has a part, the others are broadcast despite a conflict, which makes them final.
-        if !(statuses.iter()).any(|status| {
-            matches!(
-                status,
-                PartStatus::InMempool(_) | PartStatus::Confirmed { .. }
-            )
-        }) {
+        if transfer_fees_sat.is_empty()
+            && !(statuses.iter()).any(|status| {
+                matches!(
+                    status,
+                    PartStatus::InMempool(_)
+                        | PartStatus::Transferred { .. }
+                        | PartStatus::Confirmed { .. }
+                )
+            })
+        {
             check_conflicts(&statuses, confirmation_depth)?;
         }
         let mut has_effect = false;
         let result = if now_s < approval.proposal.expires_at_s {
-            (self.advance_parts(&approval, withdrawal, &mut statuses, &mut has_effect)).await
+            (self.advance_parts(
+                &approval,
+                withdrawal,
+                &transfer_fees_sat,
+                &mut statuses,
+                &mut has_effect,
+            ))
+            .await
         } else if statuses.contains(&PartStatus::Unspent) {
             return Err(WithdrawalError::Expired);
         } else {
@@ -142,6 +169,13 @@ impl Wallet {
             PartStatus::InMempool(txid) | PartStatus::Confirmed { txid, .. } => Some(*txid),
             _ => None,
         }));
+        let transfer_txid = statuses.iter().find_map(|status| match status {
+            PartStatus::Transferred { txid, .. } => Some(*txid),
+            _ => None,
+        });
+        if let (Ok(()), Some(txid)) = (&result, transfer_txid) {
+            return Err(WithdrawalError::PendingTransfer(txid));
+        }
         match result {
             Ok(()) => Ok(WithdrawalReceipt {
                 txids,
@@ -163,27 +197,45 @@ impl Wallet {
         &self,
         approval: &Approval,
         withdrawal: &Withdrawal,
+        transfer_fees_sat: &BTreeMap<u32, u64>,
         statuses: &mut [PartStatus],
         has_effect: &mut bool,
     ) -> Result<(), WithdrawalError> {
         let rpc = self.follower.get_rpc();
         let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
         let mut signed = Vec::new();
-        for (part, status) in withdrawal.parts.iter().zip(statuses) {
+        for (part_index, (part, status)) in (0..).zip(withdrawal.parts.iter().zip(statuses)) {
             let replaced = match *status {
                 PartStatus::Unspent => None,
                 // A replacement would evict our own spend of the change.
-                PartStatus::InMempool(txid)
+                PartStatus::InMempool(txid) | PartStatus::Transferred { txid, .. }
                     if rpc.get_mempool_spenders(&[OutPoint::new(txid, 1)]).await? == [None] =>
                 {
                     Some(txid)
                 }
                 _ => continue,
             };
-            let result = self.sign_part(approval, part, estimate, replaced).await?;
-            signed.extend(result.map(|result| (status, replaced, result)));
+            let approval = Box::new(approval.clone());
+            let purpose = match transfer_fees_sat.get(&part_index) {
+                Some(&transfer_fee_sat) => Purpose::WithdrawalPayout {
+                    approval,
+                    part_index,
+                    transfer_fee_sat,
+                },
+                None => Purpose::Withdrawal(approval),
+            };
+            let transfer = withdrawal.find_transfer(part, self.backend.get_cluster());
+            let result = self
+                .sign_part(
+                    purpose,
+                    transfer.as_ref().unwrap_or(part),
+                    estimate,
+                    replaced,
+                )
+                .await?;
+            signed.extend(result.map(|result| (part, status, replaced, result)));
         }
-        for (status, replaced, (transaction, mut lease)) in signed {
+        for (part, status, replaced, (transaction, mut lease)) in signed {
             if (self.find_mempool_conflict(&transaction, replaced).await?).is_some() {
                 return Err(WithdrawalError::Reserved);
             }
@@ -192,7 +244,8 @@ impl Wallet {
                 *has_effect = error.get_code() != Some(error_code::REJECTED);
                 return Err(error.into());
             }
-            *status = PartStatus::InMempool(transaction.compute_txid());
+            *status = (self.find_transfer_status(withdrawal, part, &transaction, 0))
+                .unwrap_or(PartStatus::InMempool(transaction.compute_txid()));
             match transaction.output.len() {
                 1 => lease.record_spend(),
                 _ => lease.record_broadcast(&transaction),
@@ -204,7 +257,7 @@ impl Wallet {
     /// Returns `None` if the mempool's transaction `replaced` pays enough, or all that is allowed.
     async fn sign_part(
         &self,
-        approval: &Approval,
+        purpose: Purpose,
         part: &WithdrawalPart,
         estimate: FeeRate,
         replaced: Option<Txid>,
@@ -234,13 +287,75 @@ impl Wallet {
         }) {
             return Err(WithdrawalError::Reserved);
         }
+        // A payout's change is what it leaves of its fee limit, which must not be dust.
+        let has_dust = matches!(purpose, Purpose::WithdrawalPayout { .. })
+            && part.max_fee_sat - fee_sat < DUST_LIMIT_SAT;
+        let fee_sat = if has_dust { part.max_fee_sat } else { fee_sat };
         let request = SpendRequest {
-            purpose: Purpose::Withdrawal(Box::new(approval.clone())),
+            purpose,
             wallet_inputs: part.inputs.clone(),
             fee_sat,
             account: part.account,
         };
         Ok(Some((self.backend.sign_spend(request).await?, lease)))
+    }
+
+    /// Replaces each part of `withdrawal` whose transfer is confirmed with its payout, and adds that
+    /// transfer's fee to `transfer_fees_sat` by the part's index. Returns the statuses of the new parts.
+    async fn follow_transfers(
+        &self,
+        withdrawal: &mut Withdrawal,
+        transfer_fees_sat: &mut BTreeMap<u32, u64>,
+    ) -> Result<Vec<PartStatus>, RpcError> {
+        loop {
+            let (statuses, payout_count) = (
+                self.read_part_statuses(withdrawal).await?,
+                transfer_fees_sat.len(),
+            );
+            for (part_index, (part, status)) in
+                (0..).zip(withdrawal.parts.iter_mut().zip(&statuses))
+            {
+                if let PartStatus::Transferred {
+                    txid,
+                    fee_sat,
+                    is_confirmed: true,
+                } = *status
+                    && let Some(payout) = part.build_payout(txid)
+                {
+                    *part = payout;
+                    transfer_fees_sat.insert(part_index, fee_sat);
+                }
+            }
+            if transfer_fees_sat.len() == payout_count {
+                return Ok(statuses);
+            }
+        }
+    }
+
+    /// Returns `None` unless `transaction`, with `depth` confirmations, is the transfer of `part`.
+    fn find_transfer_status(
+        &self,
+        withdrawal: &Withdrawal,
+        part: &WithdrawalPart,
+        transaction: &Transaction,
+        depth: u32,
+    ) -> Option<PartStatus> {
+        let transfer = withdrawal.find_transfer(part, self.backend.get_cluster())?;
+        let to_wallet = Withdrawal {
+            script_pubkey: self.get_script().into(),
+            lock_time: withdrawal.lock_time,
+            parts: Vec::new(),
+        };
+        get_paid_sat(&to_wallet, &transfer, transaction)?;
+        let values_sat = transaction
+            .output
+            .iter()
+            .map(|output| output.value.to_sat());
+        Some(PartStatus::Transferred {
+            txid: transaction.compute_txid(),
+            fee_sat: values_sat.fold(part.sum_inputs_sat(), u64::saturating_sub),
+            is_confirmed: depth > 0,
+        })
     }
 
     /// The mempool is asked first, so a spend that confirms between the calls is seen by one of them.
@@ -277,6 +392,11 @@ impl Wallet {
                 return PartStatus::Unspent;
             };
             let (txid, depth) = (spend.transaction.compute_txid(), spend.depth);
+            if let Some(status) =
+                self.find_transfer_status(withdrawal, part, &spend.transaction, depth)
+            {
+                return status;
+            }
             match get_paid_sat(withdrawal, part, &spend.transaction) {
                 None => PartStatus::Conflict { outpoint, depth },
                 Some(_) if depth == 0 => PartStatus::InMempool(txid),
@@ -314,7 +434,7 @@ fn check_conflicts(
     let (mut conflict, mut is_pending, mut total_sat) = (None, false, 0);
     for status in statuses {
         let depth = match *status {
-            PartStatus::Unspent | PartStatus::InMempool(_) => 0,
+            PartStatus::Unspent | PartStatus::InMempool(_) | PartStatus::Transferred { .. } => 0,
             PartStatus::Confirmed {
                 paid_sat, depth, ..
             } => {

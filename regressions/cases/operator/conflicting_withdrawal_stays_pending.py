@@ -19,7 +19,8 @@ def check_withdrawal(cluster, is_control):
     for txid in [reserve_txid] if is_control else [reserve_txid, wallet_txid]:
         cluster.call_ledger("simevict", txid)
     other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --fee-reserve --amount-sat 50000")
-    assert run_withdrawal(other_path).status == 0
+    # Its transfer spends the input.
+    assert "once it confirms" in run_withdrawal(other_path).stderr
     assert run_withdrawal(path).status == 3
     cluster.mine_blocks(200)
     statuses = [run_withdrawal(path).status, run_withdrawal(cluster.approve_act(f"renewal {path}")).status]

@@ -202,6 +202,7 @@ impl From<WithdrawalError> for ControlError {
             WithdrawalError::Failed(_)
             | WithdrawalError::Incomplete { .. }
             | WithdrawalError::PendingConflict(_)
+            | WithdrawalError::PendingTransfer(_)
             | WithdrawalError::Expired
             | WithdrawalError::Unknown(_)
             | WithdrawalError::Reserved => Self::Pending(error.to_string()),

@@ -9,6 +9,7 @@ mod caps;
 mod claims;
 mod draft;
 mod remote_balance;
+mod transfer;
 mod wallet;
 
 use bitcoin::OutPoint;
@@ -94,6 +95,15 @@ pub enum Purpose {
     FundingBump(Slot),
     /// Sweeps our balance on a commitment of the peer without a record. Only a recovery may request it.
     RemoteBalance(Box<RemoteBalance>),
+    /// Pays the recipient of a part for which [`Self::Withdrawal`] signs a transfer to the wallet.
+    WithdrawalPayout {
+        /// The approval of the withdrawal.
+        approval: Box<Approval>,
+        /// The index of the part.
+        part_index: u32,
+        /// The fee of the transfer, which determines its txid.
+        transfer_fee_sat: u64,
+    },
 }
 
 /// An output of the wallet.
@@ -116,7 +126,10 @@ impl SpendRequest {
             Purpose::Funding(slots) => slots,
             Purpose::FundingBump(slot) => std::slice::from_ref(slot),
             Purpose::Claims(claims) => std::slice::from_ref(&claims.slot),
-            Purpose::Withdrawal(_) | Purpose::Drain(_) | Purpose::RemoteBalance(_) => &[],
+            Purpose::Withdrawal(_)
+            | Purpose::WithdrawalPayout { .. }
+            | Purpose::Drain(_)
+            | Purpose::RemoteBalance(_) => &[],
         }
     }
 
@@ -125,7 +138,10 @@ impl SpendRequest {
     pub fn is_node_only(&self) -> bool {
         matches!(
             self.purpose,
-            Purpose::Funding(_) | Purpose::FundingBump(_) | Purpose::Withdrawal(_)
+            Purpose::Funding(_)
+                | Purpose::FundingBump(_)
+                | Purpose::Withdrawal(_)
+                | Purpose::WithdrawalPayout { .. }
         )
     }
 
@@ -206,6 +222,17 @@ impl SpendRequest {
             Purpose::Withdrawal(approval) => {
                 wallet::draft_withdrawal(self, approval, validation_context)?
             }
+            Purpose::WithdrawalPayout {
+                approval,
+                part_index,
+                transfer_fee_sat,
+            } => wallet::draft_withdrawal_payout(
+                self,
+                approval,
+                *part_index,
+                *transfer_fee_sat,
+                validation_context,
+            )?,
             Purpose::FundingBump(slot) => {
                 wallet::draft_funding_bump(self, *slot, validation_context)?
             }
@@ -220,7 +247,10 @@ impl SpendRequest {
     /// A withdrawal has only its approved inputs, so that the node cannot merge the reserve's outputs.
     fn check_account(&self) -> Result<(), Violation> {
         let may_spend_reserve = match &self.purpose {
-            Purpose::Funding(_) | Purpose::FundingBump(_) | Purpose::RemoteBalance(_) => false,
+            Purpose::Funding(_)
+            | Purpose::FundingBump(_)
+            | Purpose::RemoteBalance(_)
+            | Purpose::WithdrawalPayout { .. } => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
             Purpose::Withdrawal(_) | Purpose::Drain(_) => true,
         };

@@ -1,13 +1,13 @@
 //! The wallet's key, and the transactions that pay out of the wallet.
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxOut};
 use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
 use crate::{
     Act, Approval, Cluster, InvalidRequest, Missing, RecoveryPlan, Refusal, Rule, Slot,
-    ValidationContext, check_expiry,
+    ValidationContext, Withdrawal, WithdrawalPart, check_expiry,
 };
 
 /// The most channels that one transaction funds.
@@ -140,11 +140,10 @@ pub(super) fn draft_funding_bump(
     Ok(draft)
 }
 
-pub(super) fn draft_withdrawal(
-    request: &SpendRequest,
-    approval: &Approval,
+fn verify_withdrawal<'a>(
+    approval: &'a Approval,
     validation_context: &ValidationContext,
-) -> Result<Draft, Refusal> {
+) -> Result<&'a Withdrawal, Refusal> {
     let Act::Withdraw(withdrawal) = approval.verify(validation_context.cluster)? else {
         return Err(Rule::Withdrawal
             .build_violation("the approval of a withdrawal", "another act")
@@ -156,6 +155,18 @@ pub(super) fn draft_withdrawal(
         "an address on the allowlist",
         format_args!("script {:x}", withdrawal.script_pubkey),
     )?;
+    Ok(withdrawal)
+}
+
+pub(super) fn draft_withdrawal(
+    request: &SpendRequest,
+    approval: &Approval,
+    validation_context: &ValidationContext,
+) -> Result<Draft, Refusal> {
+    let (withdrawal, cluster) = (
+        verify_withdrawal(approval, validation_context)?,
+        validation_context.cluster,
+    );
     let index = (withdrawal.parts.iter())
         .position(|part| part.account == request.account && part.inputs == request.wallet_inputs);
     Rule::Withdrawal.require(
@@ -165,24 +176,83 @@ pub(super) fn draft_withdrawal(
     )?;
     let part = (withdrawal.parts.get(index.unwrap_or_default()))
         .ok_or(Refusal::Invalid(InvalidRequest::EmptyWithdrawal))?;
-    Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, part.max_fee_sat)?;
+    let (part, script_pubkey) = match withdrawal.find_transfer(part, cluster) {
+        Some(transfer) => (transfer, cluster.wallet_script()),
+        None => (part.clone(), &withdrawal.script_pubkey),
+    };
+    draft_withdrawal_part(
+        cluster,
+        &part,
+        script_pubkey,
+        withdrawal.lock_time,
+        request.fee_sat,
+    )
+}
+
+/// All transfers of a part conflict, and each has one payout, so the recipient is paid once.
+pub(super) fn draft_withdrawal_payout(
+    request: &SpendRequest,
+    approval: &Approval,
+    part_index: u32,
+    transfer_fee_sat: u64,
+    validation_context: &ValidationContext,
+) -> Result<Draft, Refusal> {
+    let (withdrawal, cluster) = (
+        verify_withdrawal(approval, validation_context)?,
+        validation_context.cluster,
+    );
+    let build_violation =
+        || Rule::Withdrawal.build_violation("the output of an approved transfer", "other inputs");
+    let part = withdrawal
+        .parts
+        .get(part_index as usize)
+        .ok_or_else(build_violation)?;
+    let transfer = withdrawal
+        .find_transfer(part, cluster)
+        .ok_or_else(build_violation)?;
+    let lock_time = withdrawal.lock_time;
+    let draft = draft_withdrawal_part(
+        cluster,
+        &transfer,
+        cluster.wallet_script(),
+        lock_time,
+        transfer_fee_sat,
+    )?;
+    let payout = (part.build_payout(draft.transaction.compute_txid()))
+        .filter(|payout| payout.inputs == request.wallet_inputs)
+        .ok_or_else(build_violation)?;
+    draft_withdrawal_part(
+        cluster,
+        &payout,
+        &withdrawal.script_pubkey,
+        lock_time,
+        request.fee_sat,
+    )
+}
+
+fn draft_withdrawal_part(
+    cluster: &Cluster,
+    part: &WithdrawalPart,
+    script_pubkey: &ScriptBuf,
+    lock_time: u32,
+    fee_sat: u64,
+) -> Result<Draft, Refusal> {
+    Rule::Withdrawal.require_at_most("fee_sat", fee_sat, part.max_fee_sat)?;
     let mut draft = Draft::new();
-    draft.transaction.lock_time = LockTime::from_consensus(withdrawal.lock_time);
+    draft.transaction.lock_time = LockTime::from_consensus(lock_time);
     draft
         .transaction
         .output
         .extend(part.amount_sat.map(|amount_sat| TxOut {
             value: Amount::from_sat(amount_sat),
-            script_pubkey: withdrawal.script_pubkey.clone(),
+            script_pubkey: script_pubkey.clone(),
         }));
     draft.complete(
-        validation_context.cluster,
-        request.account,
-        &request.wallet_inputs,
-        request.fee_sat,
-        part.amount_sat
-            .is_none()
-            .then_some(&withdrawal.script_pubkey),
+        cluster,
+        part.account,
+        &part.inputs,
+        fee_sat,
+        part.amount_sat.is_none().then_some(script_pubkey),
     )?;
     Ok(draft)
 }

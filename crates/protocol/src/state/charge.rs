@@ -93,6 +93,7 @@ impl Charge {
             }
             Purpose::Claims(_)
             | Purpose::Withdrawal(_)
+            | Purpose::WithdrawalPayout { .. }
             | Purpose::Drain(_)
             | Purpose::RemoteBalance(_) => return Ok(None),
         };

@@ -205,10 +205,21 @@ async fn rejected_withdrawal_is_pending_and_a_repetition_pays_it() {
         (wallet.run_withdrawal("reserve").await).assert_status(PENDING_STATUS, "injected");
     }
     ledger.set_behavior(&Behavior::default()).await.unwrap();
-    let outcome = wallet.run_withdrawal("reserve").await;
-    let fee_sat = wallet.confirm_transactions(outcome).await;
-    let expected = [70_000, 0, 30_000 - fee_sat];
-    assert_eq!(wallet.read_balances_sat().await, expected);
+    for _ in 0..2 {
+        (wallet.run_withdrawal("reserve").await).assert_status(PENDING_STATUS, "once it confirms");
+    }
+    ledger.mine_mempool().await.unwrap();
+    let [paid_sat, transferred_sat, reserve_sat] = wallet.read_balances_sat().await;
+    assert_eq!(
+        (paid_sat, transferred_sat + reserve_sat),
+        (0, 100_000 - 216)
+    );
+    for _ in 0..2 {
+        let outcome = wallet.run_withdrawal("reserve").await;
+        let fee_sat = wallet.confirm_transactions(outcome).await;
+        let expected = [70_000, transferred_sat - 70_000 - fee_sat, reserve_sat];
+        assert_eq!(wallet.read_balances_sat().await, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,8 @@
 //! An urgent claim whose only possible fee input is spent by an unconfirmed withdrawal.
 
 use bitcoin::{OutPoint, Transaction, absolute::LockTime, transaction::Version};
-use lnquorum_protocol::spend::{Account, Purpose, SpendRequest};
-use lnquorum_protocol::{Act, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
+use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{Behavior, Ledger, MempoolPolicy};
 use lnquorum_testkit::script::ChannelOptions;
@@ -14,6 +14,31 @@ use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
 use crate::onchain::ledger_account::find_output;
 
 const WITHDRAWN_SAT: u64 = 2_000_000;
+
+/// The transfer and the payout each get half of `max_fee_sat`.
+fn approve_withdrawal(testbed: &Testbed, max_fee_sat: u64) -> Approval {
+    let withdrawal = Withdrawal {
+        lock_time: Withdrawal::LOCK_TIMES.start,
+        script_pubkey: build_keyless_output(0).script_pubkey,
+        parts: vec![WithdrawalPart {
+            account: Account::FeeReserve,
+            inputs: vec![testbed.reserve],
+            amount_sat: Some(WITHDRAWN_SAT),
+            max_fee_sat,
+        }],
+    };
+    testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES)
+}
+
+fn sign_transfer(testbed: &mut Testbed, approval: &Approval, fee_sat: u64) -> Transaction {
+    let request = SpendRequest {
+        purpose: Purpose::Withdrawal(Box::new(approval.clone())),
+        wallet_inputs: vec![testbed.reserve],
+        fee_sat,
+        account: Account::FeeReserve,
+    };
+    testbed.node.sign_spend(request, &Ledger::new(), 0).unwrap()
+}
 
 /// Pays a forward between channels with `terms`, and empties the wallet. At the height of the close,
 /// it broadcasts and returns a withdrawal with `fee_sat` from the reserve's only output.
@@ -28,24 +53,8 @@ fn start_with_withdrawal(terms: ChannelOptions, fee_sat: u64) -> (Testbed, Trans
     testbed.fulfill_forward().unwrap();
     lock_wallet_in_channel(&mut testbed).unwrap();
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
-    let withdrawal = Withdrawal {
-        lock_time: Withdrawal::LOCK_TIMES.start,
-        script_pubkey: build_keyless_output(0).script_pubkey,
-        parts: vec![WithdrawalPart {
-            account: Account::FeeReserve,
-            inputs: vec![testbed.reserve],
-            amount_sat: Some(WITHDRAWN_SAT),
-            max_fee_sat: fee_sat,
-        }],
-    };
-    let approval = testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES);
-    let request = SpendRequest {
-        purpose: Purpose::Withdrawal(Box::new(approval)),
-        wallet_inputs: vec![testbed.reserve],
-        fee_sat,
-        account: Account::FeeReserve,
-    };
-    let transaction = testbed.node.sign_spend(request, &Ledger::new(), 0).unwrap();
+    let approval = approve_withdrawal(&testbed, 2 * fee_sat);
+    let transaction = sign_transfer(&mut testbed, &approval, fee_sat);
     assert!(testbed.broadcast_transaction(&transaction));
     (testbed, transaction)
 }
@@ -101,14 +110,14 @@ fn keyed_anchor_spend_pays_for_a_withdrawal_that_it_cannot_replace() {
     assert!(claim_forward(&mut testbed, &withdrawal));
 }
 
-/// An open bug: no fee within the cap pays for the recipient's child of 99 kvB at 5 sat/vB, and
+/// No fee within the cap would pay for the recipient's child of 99 kvB at 5 sat/vB, and
 /// BIP 431 allows the anchor spend no unconfirmed fee input.
 #[test]
-#[should_panic(expected = "the forward is not claimed at its expiry")]
 fn zero_fee_claim_frees_an_input_that_the_recipient_of_a_withdrawal_pins() {
     let (mut testbed, withdrawal) =
         start_with_withdrawal(ChannelOptions::default().with_zero_fee(), FEE_SAT);
-    assert!(testbed.broadcast_transaction(&Transaction {
+    // The recipient has no output yet.
+    assert!(!testbed.broadcast_transaction(&Transaction {
         version: Version::TWO,
         lock_time: LockTime::ZERO,
         input: vec![build_keyless_input(OutPoint::new(
@@ -120,4 +129,37 @@ fn zero_fee_claim_frees_an_input_that_the_recipient_of_a_withdrawal_pins() {
     testbed.set_feerate(100);
     testbed.mine_to_height(INCOMING_EXPIRY - 4);
     claim_forward(&mut testbed, &withdrawal);
+}
+
+#[test]
+fn payout_spends_only_its_transfer_within_the_rest_of_the_fee_limit() {
+    let testbed = &mut Testbed::start();
+    let approval = approve_withdrawal(testbed, 2 * FEE_SAT);
+    let transfer = sign_transfer(testbed, &approval, FEE_SAT);
+    let input = WalletInput {
+        outpoint: OutPoint::new(transfer.compute_txid(), 0),
+        value_sat: WITHDRAWN_SAT + FEE_SAT,
+    };
+    let build_purpose = |part_index, transfer_fee_sat| Purpose::WithdrawalPayout {
+        approval: Box::new(approval.clone()),
+        part_index,
+        transfer_fee_sat,
+    };
+    for (purpose, input, fee_sat) in [
+        (build_purpose(0, FEE_SAT), testbed.deposits[0], FEE_SAT),
+        (build_purpose(0, FEE_SAT), input, FEE_SAT + 1),
+        (build_purpose(0, FEE_SAT - 1), input, FEE_SAT),
+        (build_purpose(1, FEE_SAT), input, FEE_SAT),
+    ] {
+        let error = testbed.sign_spend(purpose, &[input], fee_sat).unwrap_err();
+        assert_eq!(error.get_rule(), Some(Rule::Withdrawal), "{error}");
+    }
+    let payout = testbed
+        .sign_spend(build_purpose(0, FEE_SAT), &[input], FEE_SAT)
+        .unwrap();
+    assert_eq!(payout.output, [build_keyless_output(WITHDRAWN_SAT)]);
+    assert!(testbed.broadcast_transaction(&transfer));
+    assert!(!testbed.broadcast_transaction(&payout));
+    testbed.mine(1);
+    assert!(testbed.broadcast_transaction(&payout));
 }

@@ -221,12 +221,17 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
 
     let destination = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
-    let act = format!("withdrawal --fee-reserve --address {destination} --amount-sat 5000");
-    approve_act(directory, "withdrawal", &act);
-    run_command(
-        directory,
-        "wallet withdraw --dir node --approval withdrawal",
+    let act = format!(
+        "withdrawal --fee-reserve --address {destination} --amount-sat 5000 --max-fee-sat 1000"
     );
+    approve_act(directory, "withdrawal", &act);
+    let arguments = "wallet withdraw --dir node --approval withdrawal";
+    let output = crate::command::build_command(directory, arguments)
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    fixture.ledger.mine(1).await.unwrap();
+    run_command(directory, arguments);
     fixture.ledger.mine(1).await.unwrap();
     let change_sat: u64 = read_balance().trim().parse().unwrap();
     assert!((44_000..45_000).contains(&change_sat), "{change_sat}");

@@ -16,7 +16,7 @@ A claim skipped every holder if it could not pay the estimate itself, and then r
 
 The first test of that fix still lost its forward, with the reserve's only output free: a claim below the estimate could occupy only half of the reserve. An urgent one may now
 exceed that, unless it could pin the output (`may_pin_input`). A hostile node could otherwise block real claims with a large, slow close. So a claim whose cap is above 117,000 sat,
-but buys neither the estimate nor `max_bump_feerate_per_kw`, still gets no sole output.
+but buys neither the estimate nor `max_bump_feerate_per_kw`, gets a sole output only [at a lower fee](slow-claim-gets-no-sole-output.md).
 
 ## Tests
 

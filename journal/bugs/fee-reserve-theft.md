@@ -51,9 +51,7 @@ The models omit reorganizations, feerates, the reserve's outputs, several HTLCs 
 Nine paid forwards that expire together need 18 transactions in 13 blocks. With one output at 300 sat/vB, three were lost: a transaction above half of its cap
 never split its change. It now adds up to two outputs, and all nine are claimed.
 
-**At 480 sat/vB three are still lost,** because the cap of 500 sat/vB pays for no further output. Admitting only as many transactions as the present outputs can serve would stop that.
-But one deposit would then back six forwards, and `peak.toml` holds 4,000. What is left to try is a transaction that splits the reserve in advance, paid from its unshared part, and
-then a confirmation that counts outputs for the forwards that are worth claiming near the cap.
+At 480 sat/vB three were still lost; [too-few-reserve-outputs.md](too-few-reserve-outputs.md) has that fix.
 
 ## Cost
 

@@ -1,14 +1,24 @@
-# Without witnesses, one stopped device blocks a close from the reserve (open)
+# One stopped device kept the reserve from paying for a close
 
-**Found by** a model-run test of [the reserve's redesign](fee-reserve-theft.md), which caused it.
+**Found by** a model-run test without witnesses, with two watchtowers and an empty wallet. The table had one allowance, and an idle channel did not close in 150 blocks. That broke P2.
 
-**How it shows.** With two watchtowers, an empty wallet and one settled forward, an idle channel is not closed within 150 blocks.
+## Cause
 
-**Cause.** A release below 1% of the limit gets no step, so the voters report allowances until their expiry. A fee without a share then needs an update quorum, which is every voter.
+[The fee locks](fee-reserve-theft.md) required an update quorum for a fee without a share, because two close quorums need not share an honest voter. Without witnesses, that is every voter.
 
-**Not fixed.** Two changes were considered, and neither was built:
+## Fix
 
-- Leaving finished allowances out of a voter's total looks unsound. Another watchtower takes the table from its lock's quorum, but not the channel's state, so it may still pay that share.
-- A step for each release that empties the table only narrows the fault. It remains if the device stops first, or while any other channel has an HTLC.
+In such a cluster, every lock counts as at least the minimum lock, in confirmations and in other watchtowers' fees. A lock within it therefore needs no other watchtower to see it.
+It must in turn leave what it cannot see: all allowances and other locks that the last confirmation counted, which the table now records.
 
-**Test.** `regressions/cases/rotation/one_stopped_device_blocks_reserve_close.py` is expected to fail.
+`crates/model/src/fee_locks.rs` holds with that rule at 2-of-3, and finds an overdraft without each of its four parts. Ignoring finished allowances would have passed the regression case,
+but a live one would still block the close.
+
+## Cost
+
+With fewer than 3K-2 voters and several watchtowers, 187,500 sat for each back no forward, at most 5% of `fee_reserve_sat` in total. Without an update quorum, each has at most that much unconfirmed.
+If the balance has fallen below what the last confirmation counted, or a hostile node adds unconfirmed allowances up to it, the close still waits for the voter or the allowances' end.
+
+## Tests
+
+`regressions/cases/rotation/one_stopped_device_blocks_reserve_close.py`, and the tests of the minimum lock in `fee_locks` of `crates/sim` and `crates/client`.

@@ -24,9 +24,8 @@ A replaced withdrawal needs a new approval. The operator learns of it only by re
 ## Still open
 
 A holder whose fees, with its descendants', exceed the claim's cap cannot be replaced. If it does not rise either, a zero-fee claim gets no input from it.
-A withdrawal's recipient can attach such a descendant. Version 3 for withdrawals would prevent that, but changes what devices sign for an approval; it was not tried.
+A withdrawal's recipient [can no longer](withdrawal-recipient-pins-reserve.md) cause that.
 
 ## Tests
 
-`regressions/cases/onchain/pending_withdrawal_locks_reserve.py`; `hostile_node::pending_withdrawal`, in which
-`zero_fee_claim_frees_an_input_that_the_recipient_of_a_withdrawal_pins` is expected to fail. They replace `urgent_claim_does_not_replace_a_withdrawal_of_the_reserve`, which required the bug.
+`regressions/cases/onchain/pending_withdrawal_locks_reserve.py`; `hostile_node::pending_withdrawal`. They replace `urgent_claim_does_not_replace_a_withdrawal_of_the_reserve`, which required the bug.

@@ -3,6 +3,8 @@
 The reserve has 20,000,000 sat, and the wallet is empty. With `--control` the withdrawal confirms before the rise.
 """
 
+import subprocess
+
 from onchain_harness import NODE, PEER, mine_until_expiry, open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
@@ -10,14 +12,17 @@ from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 EXTERNAL_ADDRESS = "bcrt1pgxsektq3j6k68kay3wd3p9yennlwqd04dht7t2wvtx3pgmx9rgssjtgwyx"
 
 
-def run_withdrawal(cluster, *options):
+def run_withdrawal(cluster, expected_status, *options):
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, *options)
-    cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
+    command = [cluster.binary, "wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == expected_status, result.stderr
+    return result.stderr
 
 
 def check_forward(cluster, is_control):
     cluster.start_node()
-    run_withdrawal(cluster, "--all")
+    run_withdrawal(cluster, 0, "--all")
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), 20_000_000)
     cluster.mine_and_wait(1)
     incoming, outgoing = open_channels(cluster, [0, 900_000_000])
@@ -29,7 +34,7 @@ def check_forward(cluster, is_control):
     outgoing.commit_updates()
     process_until_idle(outgoing)
 
-    run_withdrawal(cluster, "--fee-reserve", "--amount-sat", 50_000)
+    assert "once it confirms" in run_withdrawal(cluster, 3, "--fee-reserve", "--amount-sat", 50_000)
     if is_control:
         cluster.mine_and_wait(1)
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20})

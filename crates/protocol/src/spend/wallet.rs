@@ -176,9 +176,14 @@ pub(super) fn draft_withdrawal(
     )?;
     let part = (withdrawal.parts.get(index.unwrap_or_default()))
         .ok_or(Refusal::Invalid(InvalidRequest::EmptyWithdrawal))?;
-    let (part, script_pubkey) = match withdrawal.find_transfer(part, cluster) {
+    let part = WithdrawalPart {
+        account: request.account,
+        inputs: request.wallet_inputs.clone(),
+        ..*part
+    };
+    let (part, script_pubkey) = match withdrawal.find_transfer(&part, cluster) {
         Some(transfer) => (transfer, cluster.wallet_script()),
-        None => (part.clone(), &withdrawal.script_pubkey),
+        None => (part, &withdrawal.script_pubkey),
     };
     draft_withdrawal_part(
         cluster,

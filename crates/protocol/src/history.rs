@@ -167,23 +167,34 @@ pub struct HistoryProgress {
     pub corruption_count: u64,
 }
 
-/// A voter's statement that it never prunes, and stores the start of these histories.
+/// A voter's statement that it does not prune, and stores the start of these histories.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StoredPrefixes {
+    /// The challenge of the pruning voter's process, which proves that the statement is later than its start.
+    pub challenge: [u8; 32],
     /// For each slot, the number below which every entry is stored.
     pub prefix_ends: BTreeMap<u32, u64>,
 }
 
 impl Statement for StoredPrefixes {
-    const TAG: &'static str = "lnquorum/stored-history-prefixes/v1";
+    const TAG: &'static str = "lnquorum/stored-history-prefixes/v2";
 }
 
 impl Cluster {
-    /// Returns, for each slot, the longest prefix that K voters other than `pruner` have signed
-    /// for. `statements` must be of distinct voters, in index order.
+    /// Returns the number of devices that must store a prefix before another voter prunes it.
+    pub fn count_required_prefix_signers(&self) -> usize {
+        usize::from(self.threshold().n() - self.threshold().k()) + 1
+    }
+
+    /// Returns, for each slot, the longest prefix that N-K+1 devices other than `pruner` have signed
+    /// for with `challenge`. `statements` must be of distinct voters, in index order.
+    ///
+    /// Any K devices include one of those signers. So if all K are set to prune, the last of them to
+    /// start gets too few statements, and keeps its history.
     pub fn verify_stored_prefixes(
         &self,
         pruner: VoterIndex,
+        challenge: &[u8; 32],
         statements: &[Attested<StoredPrefixes>],
     ) -> Result<BTreeMap<u32, u64>, Refusal> {
         if !statements.is_sorted_by(|left, right| left.vote.voter < right.vote.voter) {
@@ -195,14 +206,17 @@ impl Cluster {
             .filter(|attested| attested.vote.voter != pruner)
         {
             self.verify_attested(attested)?;
+            if !self.is_device(attested.vote.voter) || attested.statement.challenge != *challenge {
+                continue;
+            }
             for (&slot, &end) in &attested.statement.prefix_ends {
                 claimed_ends.entry(slot).or_default().push(end);
             }
         }
-        let k = usize::from(self.threshold().k());
+        let signer_count = self.count_required_prefix_signers();
         let confirmed_ends = claimed_ends.into_iter().filter_map(|(slot, mut ends)| {
             ends.sort_unstable();
-            Some((slot, ends[ends.len().checked_sub(k)?]))
+            Some((slot, ends[ends.len().checked_sub(signer_count)?]))
         });
         Ok(confirmed_ends.collect())
     }
@@ -249,8 +263,10 @@ pub enum HistoryRequest {
     GetPrefixes {
         /// The lowest slot to cover.
         first_slot: u32,
+        /// The `challenge` in the status of the voter that prunes.
+        challenge: [u8; 32],
     },
-    /// Lets a voter that keeps only recent history drop what K other voters have signed for. The
+    /// Lets a voter that keeps only recent history drop what N-K+1 other devices have signed for. The
     /// response is `Stored`.
     Prune(Vec<Attested<StoredPrefixes>>),
 }

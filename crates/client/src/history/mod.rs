@@ -57,20 +57,28 @@ impl Client {
         }
     }
 
-    /// Carries the other voters' signed prefixes to `pruner`. Returns `None` if fewer than K
-    /// voters sign, or `pruner` does not accept them.
+    /// Carries the other devices' signed prefixes to `pruner`. Returns `None` if fewer than N-K+1
+    /// devices sign, or `pruner` does not accept them.
     async fn relay_prefixes(&self, pruner: VoterIndex) -> Option<()> {
+        let challenge = self.lock_link(pruner).status.as_ref()?.challenge;
+        let signer_count = self.cluster().count_required_prefix_signers();
         let mut first_slot: Slot = 0;
         loop {
             let sources = self
-                .list_voters()
+                .list_devices()
                 .iter()
                 .filter(|&source| source != pruner && self.is_responsive(source));
             let responses = join_all(sources.map(async |source| {
                 (
                     source,
-                    self.call_history(source, HistoryRequest::GetPrefixes { first_slot })
-                        .await,
+                    self.call_history(
+                        source,
+                        HistoryRequest::GetPrefixes {
+                            first_slot,
+                            challenge,
+                        },
+                    )
+                    .await,
                 )
             }));
             let mut statements = Vec::new();
@@ -86,12 +94,12 @@ impl Client {
                     continuing_count += usize::from(has_more);
                 }
             }
-            if statements.len() < self.get_signer_count() {
+            if statements.len() < signer_count {
                 return None;
             }
             self.call_history(pruner, HistoryRequest::Prune(statements))
                 .await?;
-            if continuing_count < self.get_signer_count() {
+            if continuing_count < signer_count {
                 return Some(());
             }
             first_slot = first_slot.checked_add(MAX_PREFIX_COUNT as Slot)?;

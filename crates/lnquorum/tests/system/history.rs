@@ -102,9 +102,21 @@ impl Fixture {
         }
     }
 
+    /// Returns the request for a statement that the current process of voter 0 accepts.
+    fn build_prefix_request(&mut self) -> HistoryRequest {
+        let Some(Response::Status(status)) = self.node.call(0, Request::GetStatus) else {
+            panic!("voter 0 has no status");
+        };
+        HistoryRequest::GetPrefixes {
+            challenge: status.challenge,
+            first_slot: 0,
+        }
+    }
+
     fn get_prefixes(&mut self, voter: VoterIndex) -> Attested<StoredPrefixes> {
         self.get_progress(voter);
-        match self.call_voter(voter, HistoryRequest::GetPrefixes { first_slot: 0 }) {
+        let request = self.build_prefix_request();
+        match self.call_voter(voter, request) {
             HistoryResponse::Prefixes { attested, .. } => attested,
             other => panic!("expected prefixes, got {other:?}"),
         }
@@ -203,9 +215,11 @@ fn corrupt_file_is_found_by_scrubbing_and_repaired() {
 #[test]
 fn voter_prunes_only_what_k_others_have_signed_for() {
     let mut fixture = Fixture::create();
-    let [own, first, second] = [0, 1, 2].map(|voter| fixture.get_prefixes(voter));
+    let own = fixture.get_prefixes(0);
     fixture.set_recent_count(0, Some(5));
-    let response = fixture.call_voter(0, HistoryRequest::GetPrefixes { first_slot: 0 });
+    let [first, second] = [1, 2].map(|voter| fixture.get_prefixes(voter));
+    let request = fixture.build_prefix_request();
+    let response = fixture.call_voter(0, request);
     assert_eq!(response, HistoryResponse::Missing);
     // One other voter is too few, and a voter without the setting never prunes.
     fixture.call_voter(0, HistoryRequest::Prune(vec![own, first.clone()]));
@@ -236,6 +250,21 @@ fn voter_prunes_only_what_k_others_have_signed_for() {
 
     fixture.set_recent_count(0, None);
     fixture.wait_for_whole_history(0);
+}
+
+#[test]
+fn one_of_any_k_devices_keeps_the_whole_history() {
+    let mut fixture = Fixture::create();
+    let earlier_statements = [1, 2].map(|voter| fixture.get_prefixes(voter));
+    for device in [1, 0] {
+        fixture.set_recent_count(device, Some(5));
+    }
+    // Voter 3 is the witness.
+    let current_statements = [2, 3].map(|voter| fixture.get_prefixes(voter));
+    for statements in [current_statements, earlier_statements] {
+        fixture.call_voter(0, HistoryRequest::Prune(statements.into()));
+        assert_eq!(fixture.get_progress(0).pruned_count, 0);
+    }
 }
 
 #[test]

@@ -108,10 +108,45 @@ impl Scrubber {
             position => position,
         };
         if let Some((slot, end)) = position {
-            // The entries before a gap are read in the next pass, after the gap is filled.
-            let chunk = store.read_chunk(slot, HistoryRange { start: 0, end })?;
-            self.position = Some((slot, chunk.map_or(0, |chunk| chunk.previous.count)));
+            let next_end = match store.read_chunk(slot, HistoryRange { start: 0, end })? {
+                Some(chunk) => chunk.previous.count,
+                None => requests::find_stored_end(store, slot, end).unwrap_or(0),
+            };
+            self.position = Some((slot, next_end));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_protocol::history::{HistoryChunk, HistoryEntry, HistoryHead};
+    use lnquorum_storage::{HashedChunk, SECRETS_PER_PAGE};
+
+    use super::*;
+
+    #[test]
+    fn scrubber_finds_every_damaged_page_of_a_slot() {
+        const PAGE_COUNT: u64 = 4;
+        let directory = tempfile::tempdir().unwrap();
+        let entries = (0..PAGE_COUNT * SECRETS_PER_PAGE).map(|number| HistoryEntry {
+            secret: [number as u8; 32],
+            htlcs: Vec::new(),
+        });
+        let chunk = HashedChunk::new(HistoryChunk {
+            previous: HistoryHead::default(),
+            entries: entries.collect(),
+        });
+        let store = Store::open(directory.path()).unwrap();
+        store.preload_history(1, &chunk).unwrap();
+        drop(store);
+        std::fs::remove_file(directory.path().join("history/1.secrets")).unwrap();
+
+        let (store, mut scrubber) = (Store::open(directory.path()).unwrap(), Scrubber::default());
+        for _ in 0..PAGE_COUNT {
+            scrubber.verify_next_chunk(&store).unwrap();
+        }
+        let missing_count = store.get_history_progress().missing_count;
+        assert_eq!(missing_count, PAGE_COUNT * SECRETS_PER_PAGE);
     }
 }

@@ -61,14 +61,17 @@ pub(crate) fn serve_history(
         HistoryRequest::GetPrefixes { .. } if service.recent_history_count.is_some() => {
             HistoryResponse::Missing
         }
-        HistoryRequest::GetPrefixes { first_slot } => attest_prefixes(service, first_slot),
+        HistoryRequest::GetPrefixes {
+            first_slot,
+            challenge,
+        } => attest_prefixes(service, first_slot, challenge),
         HistoryRequest::Prune(ref statements) => return prune_histories(service, statements),
     };
     Ok(Response::History(response))
 }
 
 /// Returns where the entries before the missing entry `end - 1` end, unless there are none.
-fn find_stored_end(store: &Store, slot: Slot, end: u64) -> Option<u64> {
+pub(super) fn find_stored_end(store: &Store, slot: Slot, end: u64) -> Option<u64> {
     let history =
         (store.list_history_page(slot, 1).pop()).filter(|history| history.slot == slot)?;
     let stored_end = if history.entry_count < end {
@@ -92,10 +95,11 @@ fn check_batch_size(chunk_count: usize, item_count: usize) -> Result<(), Refusal
     Ok(())
 }
 
-fn attest_prefixes(service: &Service, first_slot: Slot) -> HistoryResponse {
+fn attest_prefixes(service: &Service, first_slot: Slot, challenge: [u8; 32]) -> HistoryResponse {
     let histories = service.store.list_histories();
     let slots = first_slot..first_slot.saturating_add(MAX_PREFIX_COUNT as Slot);
     let statement = StoredPrefixes {
+        challenge,
         prefix_ends: histories
             .iter()
             .filter(|history| slots.contains(&history.slot))
@@ -118,10 +122,12 @@ fn prune_histories(
     statements: &[Attested<StoredPrefixes>],
 ) -> Result<Response, StorageError> {
     let cluster = service.voter.cluster();
-    let confirmed_ends = match cluster.verify_stored_prefixes(service.voter.index(), statements) {
-        Ok(confirmed_ends) => confirmed_ends,
-        Err(refusal) => return Ok(Response::Refused(refusal)),
-    };
+    let challenge = service.voter.get_status(&service.ledger).challenge;
+    let confirmed_ends =
+        match cluster.verify_stored_prefixes(service.voter.index(), &challenge, statements) {
+            Ok(confirmed_ends) => confirmed_ends,
+            Err(refusal) => return Ok(Response::Refused(refusal)),
+        };
     for (slot, prunable_end) in list_prunable_ends(service) {
         if let Some(&confirmed_end) = confirmed_ends.get(&slot) {
             let end = prunable_end.min(confirmed_end);

@@ -145,8 +145,18 @@ pub struct Watermark {
 impl Watermark {
     const CHECKSUM_KEY: i64 = 0;
 
+    /// A store's watermark is durable before its records are created, so records without one are damaged.
     pub(crate) fn open(directory: &Path) -> Result<(Self, i64)> {
-        Self::open_file(directory.join(WATERMARK_FILE))
+        let path = directory.join(WATERMARK_FILE);
+        if !directory.join(crate::table::FILE_NAME).exists() {
+            let opened = Self::open_file(path)?;
+            sync_directory(directory)?;
+            return Ok(opened);
+        }
+        if !path.metadata().is_ok_and(|file| file.len() > 0) {
+            return Err(StorageError::new_corrupt(&path, "it is missing or empty"));
+        }
+        Self::open_file(path)
     }
 
     /// Opens or creates the watermark at `path`, and returns it with its commit count.

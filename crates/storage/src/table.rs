@@ -12,7 +12,7 @@ use crate::error::{Result, StorageError, WithPath};
 use crate::journal::{JOURNAL_SCHEMA, Overlay};
 use crate::segment::Segment;
 
-const FILE_NAME: &str = "records.db";
+pub(crate) const FILE_NAME: &str = "records.db";
 
 /// A typical channel record fits one 8 KiB page. A checkpoint of more than a MiB would occupy the
 /// disk for longer than a few commits.

@@ -376,3 +376,22 @@ fn erasure_removes_superseded_values_from_every_file() {
     let expected = Vec::from_iter((0..=20).map(|key| (vec![key], vec![key])));
     assert_eq!(scan_records(&store, TABLE).unwrap(), expected);
 }
+
+#[test]
+fn missing_or_empty_watermark_does_not_hide_a_lost_commit() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"synced");
+    for is_empty in [false, true] {
+        let image = copy_crash_image(directory.path());
+        for name in ["WATERMARK", "journal-1.db-wal"] {
+            std::fs::remove_file(image.path().join(name)).unwrap();
+        }
+        if is_empty {
+            std::fs::write(image.path().join("WATERMARK"), []).unwrap();
+        }
+        for _ in 0..2 {
+            let error = Store::open(image.path()).map(drop).unwrap_err();
+            assert!(error.to_string().contains("WATERMARK"), "{error}");
+        }
+    }
+}

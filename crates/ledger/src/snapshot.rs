@@ -124,10 +124,12 @@ pub(crate) async fn store_snapshot(shared: &Shared) -> io::Result<()> {
     let Some(path) = shared.config.index_path.clone() else {
         return Ok(());
     };
+    let guard = shared.snapshot_lock.clone().lock_owned().await;
     let state = shared.state.read().clone();
     let jobs = (shared.rescans.windows.each_ref()).map(|window| window.lock().jobs.clone());
     let scope = Scope::new(&shared.config);
     let write = move || {
+        let _guard = guard;
         let encode_search = |(outpoint, search): (_, Search)| match search.stage {
             SearchStage::Spent { creation_height } => (Consensus(outpoint), Some(creation_height)),
             _ => (Consensus(outpoint), None),

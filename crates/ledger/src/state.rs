@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub changes: watch::Sender<()>,
     /// Notified when the view or the progress of a task changes.
     pub progress: watch::Sender<()>,
+    /// Held from the copy of the state to the end of its write to the index file.
+    pub snapshot_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -121,6 +123,7 @@ impl Shared {
             lookup_wakeup: Notify::new(),
             changes: watch::Sender::new(()),
             progress: watch::Sender::new(()),
+            snapshot_lock: Default::default(),
         }
     }
 

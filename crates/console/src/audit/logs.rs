@@ -180,7 +180,8 @@ fn load_directories(
         .first()
         .ok_or_else(|| AdminError::Refused("expected at least one directory".into()))?;
     let cluster = Cluster::new(first.manifest.clone())?;
-    let indexed = directories.into_iter().map(|directory| {
+    let mut indexed = BTreeMap::<VoterIndex, VoterDirectory>::new();
+    for directory in directories {
         let voter = cluster
             .find_voter(&directory.identity.public_identity())
             .filter(|_| directory.manifest == *cluster.manifest());
@@ -190,10 +191,20 @@ fn load_directories(
                 directory.name
             ))
         })?;
-        Ok((voter, directory))
-    });
-    let directories = indexed.collect::<Result<_, AdminError>>()?;
-    Ok((Arc::new(cluster), directories))
+        let path = directory.data_directory.clone();
+        let resolve_path = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+        if let Some(other) = indexed.insert(voter, directory)
+            && resolve_path(&other.data_directory) != resolve_path(&path)
+        {
+            return Err(AdminError::Refused(format!(
+                "{} and {} are both directories of {}; audit one at a time",
+                other.data_directory.display(),
+                path.display(),
+                other.name
+            )));
+        }
+    }
+    Ok((Arc::new(cluster), indexed))
 }
 
 /// Returns the voters' subdirectories of `path`, or else `path` itself.

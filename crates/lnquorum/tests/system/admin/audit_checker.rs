@@ -337,6 +337,20 @@ fn terms_of_a_merged_step_forbid_a_signature_once_the_revocation_is_certified() 
     );
 }
 
+/// An open bug; see `journal/bugs/audit_misses_hidden_certificate.md`.
+#[test]
+#[should_panic(expected = "the audit reports no conflict")]
+fn signature_after_a_quorum_of_merged_votes_is_reported_without_their_certificate() {
+    let fixture = Fixture::new(false);
+    let votes = (0..5).map(|device| {
+        let terms = fixture.derive_terms(device);
+        (device, Output::Merged { number: 0, terms })
+    });
+    let outputs = Vec::from_iter(votes.chain((0..3).map(|device| fixture.sign(device))));
+    let findings = fixture.list_findings(&fixture.held, &outputs, &[]);
+    assert!(!findings.is_empty(), "the audit reports no conflict");
+}
+
 #[test]
 fn shares_of_two_devices_on_different_versions_are_reported() {
     let fixture = Fixture::new(false);

@@ -66,6 +66,16 @@ async fn the_audit_reads_running_and_stopped_voters_and_fails_on_a_released_secr
         "audit --dir . --colluders 0,1,2",
         "at most 2 colluders",
     );
+    std::fs::create_dir(directory.join("copy")).unwrap();
+    for name in ["keys.bin", "manifest.bin", "config.toml"] {
+        let source = directory.join("device0").join(name);
+        std::fs::copy(source, directory.join("copy").join(name)).unwrap();
+    }
+    assert_command_fails(
+        &directory,
+        "audit --dir device0 --dir copy",
+        "both directories of device0",
+    );
 
     for name in ["node", "device1"] {
         let mut link = Operator::load(&directory.join(name))

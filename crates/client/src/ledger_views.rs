@@ -7,11 +7,12 @@ use crate::Client;
 use crate::options::StaleLedger;
 
 impl Client {
-    /// Returns the K-th highest of the feerates by which the connected devices limit the node's claims.
+    /// Returns the K-th highest of the feerates by which the responding devices limit the node's claims.
     pub fn get_device_feerate(&self) -> Option<FeeRate> {
         let get_feerate =
             |device| Some(self.lock_link(device).status.as_ref()?.feerate_sat_per_kwu);
-        let mut feerates = Vec::from_iter(self.list_devices().iter().filter_map(get_feerate));
+        let devices = (self.list_devices().iter()).filter(|&device| self.is_responding(device));
+        let mut feerates = Vec::from_iter(devices.filter_map(get_feerate));
         feerates.sort_unstable();
         let feerate = feerates.into_iter().nth_back(self.get_signer_count() - 1);
         feerate.map(FeeRate::from_sat_per_kwu)

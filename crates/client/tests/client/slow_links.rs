@@ -141,3 +141,22 @@ async fn expired_request_leaves_the_queue_of_a_link_that_is_not_read() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn device_feerate_omits_a_silent_device() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    for device in 0..5 {
+        cluster.set_hook(device, move |_, mut response| {
+            if let Response::Status(status) = &mut response {
+                status.feerate_sat_per_kwu = 1000 * (u64::from(device) + 1);
+            }
+            Some(response)
+        });
+    }
+    let get_feerate = || (channel.client.get_device_feerate().unwrap()).to_sat_per_kwu();
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(get_feerate(), 3000);
+    cluster.lock_host(4).drops_requests = true;
+    sleep(Duration::from_secs(8)).await;
+    assert_eq!(get_feerate(), 2000);
+}

@@ -22,7 +22,7 @@ mod withdrawal;
 
 pub use description::{describe_proposal, format_address, format_devices, parse_devices};
 pub use error::AdminError;
-pub use link::{VoterConnection, build_response_error};
+pub use link::{REQUEST_TIMEOUT, VoterConnection, build_response_error, compute_transfer_timeout};
 pub use operator::{Operator, Submission};
 pub use own_records::OwnRecordReader;
 pub use review::{PlanReview, has_unspent_output, review_plan};

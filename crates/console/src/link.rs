@@ -11,7 +11,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::AdminError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a voter may take to start its response.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The lowest rate at which a transfer completes: 128 kbit/s.
 const MIN_BYTES_PER_S: usize = 16_000;
@@ -105,7 +106,7 @@ impl VoterConnection {
 }
 
 /// Returns how long `byte_count` bytes may take, in addition to the request timeout.
-pub(crate) fn compute_transfer_timeout(byte_count: usize) -> Duration {
+pub fn compute_transfer_timeout(byte_count: usize) -> Duration {
     Duration::from_secs((byte_count / MIN_BYTES_PER_S) as u64)
 }
 

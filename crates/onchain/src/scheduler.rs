@@ -283,7 +283,10 @@ impl Scheduler {
     }
 
     pub fn get_abandoned_stake_sat(&self, slot: Slot) -> Option<u64> {
-        self.table.lock().get_task(slot)?.abandoned_stake_sat
+        let mut table = self.table.lock();
+        let task = table.get_task(slot)?;
+        // A pass that is due or running may have a new preimage or a lower estimate.
+        (task.abandoned_stake_sat).filter(|_| !task.is_due && task.cache.is_some())
     }
 
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {

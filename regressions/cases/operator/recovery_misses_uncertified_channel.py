@@ -70,8 +70,9 @@ def check_recovery(cluster, is_control):
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
     require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + PUSH_SAT - cluster.get_balance(DESTINATION)
+    is_complete = cluster.read_last_line("sweep").startswith("Recovery is complete")
     return (
-        is_listed and missing_sat <= MAX_FEE_SAT,
+        is_listed and is_complete and missing_sat <= MAX_FEE_SAT,
         f"the destination gets our {PUSH_SAT} sat of the channel that the peer closed",
         f"{is_listed=}; {missing_sat} sat are missing, with fees; `sweep` printed: {cluster.read_last_line('sweep')}",
     )

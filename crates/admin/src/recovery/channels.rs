@@ -61,22 +61,32 @@ pub struct ChannelOverview {
 impl Recovery {
     /// Lists every channel, in slot order.
     pub fn list_channels(&self) -> Vec<ChannelOverview> {
-        let openings = (self.funded_openings.iter())
-            .filter_map(|state| Some((&**state, state.channel.as_ref()?)));
-        let channels = (self.iter_channels())
-            .map(|(state, channel)| (state, channel, state.get_next_local_number().checked_sub(1)));
-        let overviews = channels
-            .chain(openings.map(|(state, channel)| (state, channel, None)))
-            .map(|(state, channel, commitment_number)| ChannelOverview {
-                slot: state.slot,
-                peer_id: channel.setup.peer_id,
-                funding_outpoint: channel.parameters().funding_outpoint,
-                funding_status: self.get_funding_status(state.slot, channel),
-                commitment_number,
-                balance_sat: channel.local_balance_msat / 1000,
-                htlc_count: channel.htlcs.len(),
-                nearest_htlc_expiry: channel.htlcs.iter().map(|live| live.htlc.cltv_expiry).min(),
-            });
+        let openings = (self.openings.iter())
+            .filter_map(|(state, status)| Some((&**state, state.channel.as_ref()?, *status, None)));
+        let channels = self.iter_channels().map(|(state, channel)| {
+            let status = self.get_funding_status(state.slot, channel);
+            let commitment_number = state.get_next_local_number().checked_sub(1);
+            (state, channel, status, commitment_number)
+        });
+        let overviews =
+            channels
+                .chain(openings)
+                .map(
+                    |(state, channel, funding_status, commitment_number)| ChannelOverview {
+                        slot: state.slot,
+                        peer_id: channel.setup.peer_id,
+                        funding_outpoint: channel.parameters().funding_outpoint,
+                        funding_status,
+                        commitment_number,
+                        balance_sat: channel.local_balance_msat / 1000,
+                        htlc_count: channel.htlcs.len(),
+                        nearest_htlc_expiry: channel
+                            .htlcs
+                            .iter()
+                            .map(|live| live.htlc.cltv_expiry)
+                            .min(),
+                    },
+                );
         let mut overviews = Vec::from_iter(overviews);
         overviews.sort_by_key(|overview| overview.slot);
         overviews

@@ -19,12 +19,12 @@ use lnquorum_protocol::{MAX_PAYMENT_POINT_COUNT, Slot};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
-use super::Recovery;
 use super::payment_keys::{build_refusal, read_share_points, sign_sweep};
+use super::{FundingStatus, Recovery};
 use crate::AdminError;
 
 /// Slots are used in ascending order, so the first batch is small and has most channels.
-const FIRST_BATCH_SLOT_COUNT: Slot = 16_384;
+pub(super) const FIRST_BATCH_SLOT_COUNT: Slot = 16_384;
 /// Each batch costs one pass over the UTXO set, and its request must stay below bitcoind's 32 MiB.
 const MAX_BATCH_SCRIPT_COUNT: Slot = 262_144;
 /// The keys of this many slots are derived without the thread pool.
@@ -130,7 +130,9 @@ impl<'a> KeySearch<'a> {
 
     async fn run_pass(&mut self) -> Result<KeySearchProgress, AdminError> {
         // Before the tip is read, so that the searched blocks have the close of each omitted opening.
-        let funded_states = self.recovery.find_funded_openings().await?;
+        let openings = self.recovery.find_openings().await?;
+        let statuses =
+            BTreeMap::from_iter(openings.iter().map(|(state, status)| (state.slot, *status)));
         // In this order, the UTXO set has what the searched blocks pay to the new scripts.
         self.search_blocks(&self.rpc.get_tip().await?).await?;
         if self.unscanned_scripts.is_empty() {
@@ -147,7 +149,12 @@ impl<'a> KeySearch<'a> {
             self.unscanned_scripts.clear();
         }
         let unfunded_count = (self.recovery.iter_pending_openings())
-            .filter(|record| funded_states.iter().all(|state| state.slot != record.slot))
+            .filter(|record| {
+                matches!(
+                    statuses.get(&record.slot),
+                    None | Some(FundingStatus::Unconfirmed)
+                )
+            })
             .filter(|record| {
                 self.balances
                     .values()
@@ -155,7 +162,9 @@ impl<'a> KeySearch<'a> {
             })
             .count();
         Ok(KeySearchProgress {
-            uncertified_count: funded_states.len(),
+            uncertified_count: (statuses.values())
+                .filter(|status| **status == FundingStatus::Open)
+                .count(),
             unfunded_count,
             ..self.sweep_balances().await?
         })

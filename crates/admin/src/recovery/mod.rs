@@ -57,8 +57,10 @@ pub struct Recovery {
     records: Vec<SlotRecord>,
     /// The channels whose peer named an outpoint that is not the channel's funding output.
     misfunded_slots: BTreeSet<Slot>,
-    /// The result of [`Self::find_funded_openings`] when the records were read.
-    funded_openings: Vec<Arc<SlotState>>,
+    /// The result of [`Self::find_openings`] when the records were read.
+    openings: Vec<(Arc<SlotState>, FundingStatus)>,
+    /// Whether any device has reserved a slot. `records` omits the unused slots of the pool.
+    has_reserved_slots: bool,
 }
 
 impl Recovery {
@@ -83,6 +85,7 @@ impl Recovery {
         key: PublicIdentity,
     ) -> Result<Self, AdminError> {
         let (devices, lost_devices) = wait_until_frozen(&client, key).await?;
+        let statuses = join_all(devices.iter().map(|device| read_status(&client, device))).await;
         let mut recovery = Self {
             limits: DeviceLimits::from_devices(client.clone(), devices).await?,
             client,
@@ -91,7 +94,8 @@ impl Recovery {
             lost_devices,
             records: Vec::new(),
             misfunded_slots: BTreeSet::new(),
-            funded_openings: Vec::new(),
+            openings: Vec::new(),
+            has_reserved_slots: (statuses.iter().flatten()).any(|status| status.slot_count > 0),
         };
         recovery.read_records().await?;
         Ok(recovery)
@@ -111,7 +115,7 @@ impl Recovery {
     /// Tells whether any device has the record of a slot. Without one, either no node has ever run, or
     /// all have lost their state under formats 1 to 3, which do not record that.
     pub fn has_records(&self) -> bool {
-        !self.records.is_empty()
+        self.has_reserved_slots || !self.records.is_empty()
     }
 
     /// Gives the frozen devices every later certified state that another surviving voter has, and
@@ -124,7 +128,7 @@ impl Recovery {
         let voters = (0..)
             .take(self.cluster().voters().len())
             .filter(|voter| !self.devices.contains(*voter));
-        let (mut results, mut pending_reports) = (Vec::new(), Vec::new());
+        let mut state_counts = Vec::new();
         for voter in Vec::from_iter(voters) {
             let get_step_count = |slot| {
                 self.client
@@ -146,28 +150,19 @@ impl Recovery {
                     self.send_states(device, states.clone()).await?;
                 }
                 self.read_records().await?;
-                match pending_holds::read_pending_holds(source, voter).await {
-                    Ok(reports) => pending_reports.extend(reports),
-                    Err(error) => result = Err(error),
-                }
+            }
+            state_counts.push((voter, result.map(|states| states.len())));
+        }
+        // A merged step releases its secret before any voter has the certificate.
+        let mut results = Vec::new();
+        for (voter, mut result) in state_counts {
+            if result.is_ok() {
+                result = self.import_pending_holds(source, voter).await.and(result);
             }
             results.push((
                 Name::from_voter_index(self.cluster().threshold(), voter),
-                result.map(|states| states.len()),
+                result,
             ));
-        }
-        // A merged step releases its secret before any voter has the certificate.
-        for report in pending_reports {
-            if let Ok(index) =
-                (self.records).binary_search_by_key(&report.slot, |record| record.slot)
-                && let SlotRecord {
-                    certified: Some(parent),
-                    candidates,
-                    ..
-                } = &mut self.records[index]
-            {
-                candidates.add_holds(self.client.cluster(), parent, &report);
-            }
         }
         Ok(results)
     }
@@ -203,7 +198,7 @@ impl Recovery {
         .await?;
         self.misfunded_slots = self.unwatch_misfunded_channels().await;
         self.store_ledger_index().await;
-        self.funded_openings = self.find_funded_openings().await?;
+        self.openings = self.find_openings().await?;
         Ok(())
     }
 

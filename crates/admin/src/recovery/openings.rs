@@ -6,7 +6,8 @@ use std::sync::Arc;
 use lnquorum_client::SlotRecord;
 use lnquorum_protocol::{Operation, Slot, SlotState};
 
-use super::Recovery;
+use super::key_search::FIRST_BATCH_SLOT_COUNT;
+use super::{FundingStatus, Recovery};
 use crate::AdminError;
 
 impl Recovery {
@@ -15,6 +16,10 @@ impl Recovery {
     pub(super) fn count_searched_slots(&self) -> Slot {
         if !self.lost_devices.is_empty() || !self.has_records() {
             return self.limits.get_limits().max_slot_count;
+        }
+        // Under formats 1 to 3, a node may have reserved its pool again on devices that were all wiped.
+        if self.records.is_empty() {
+            return FIRST_BATCH_SLOT_COUNT.min(self.limits.get_limits().max_slot_count);
         }
         (self.iter_pending_openings().last()).map_or(0, |record| record.slot.saturating_add(1))
     }
@@ -27,9 +32,11 @@ impl Recovery {
         })
     }
 
-    /// Returns the pending state of each such channel whose funding output is confirmed and unspent,
-    /// in slot order.
-    pub(super) async fn find_funded_openings(&self) -> Result<Vec<Arc<SlotState>>, AdminError> {
+    /// Returns the pending state of each such channel with the status of its funding output, in slot
+    /// order. Without a transaction index, a spent output counts as unconfirmed.
+    pub(super) async fn find_openings(
+        &self,
+    ) -> Result<Vec<(Arc<SlotState>, FundingStatus)>, AdminError> {
         let records = self.iter_pending_openings();
         let openings = Vec::from_iter(
             (records.flat_map(|record| &record.pending_states))
@@ -38,18 +45,33 @@ impl Recovery {
         let outpoints = Vec::from_iter(
             (openings.iter()).map(|(_, channel)| channel.parameters().funding_outpoint),
         );
-        let outputs = self
-            .follower
-            .get_rpc()
-            .get_unspent_outputs(&outpoints)
-            .await?;
-        let funded =
-            (openings.into_iter().zip(outputs)).filter_map(|((state, channel), unspent)| {
-                (unspent?.output == channel.setup.context.build_funding_output())
-                    .then(|| state.clone())
-            });
-        let mut states = Vec::from_iter(funded);
-        states.dedup_by_key(|state| state.slot);
-        Ok(states)
+        let rpc = self.follower.get_rpc();
+        // In this order, so that a funding that confirms between the two reads does not look spent.
+        let txids = Vec::from_iter(outpoints.iter().map(|outpoint| outpoint.txid));
+        let heights = (rpc.get_confirmation_heights(&txids).await).unwrap_or_default();
+        let outputs = rpc.get_unspent_outputs(&outpoints).await?;
+        let statuses = (openings.into_iter().zip(outputs)).map(|((state, channel), unspent)| {
+            let status = match unspent {
+                Some(unspent) if unspent.output == channel.setup.context.build_funding_output() => {
+                    FundingStatus::Open
+                }
+                None if heights.contains_key(&channel.parameters().funding_outpoint.txid) => {
+                    FundingStatus::Spent
+                }
+                _ => FundingStatus::Unconfirmed,
+            };
+            (state.clone(), status)
+        });
+        let mut statuses = Vec::from_iter(statuses);
+        // Of a slot's competing openings, an open one comes first and a spent one last.
+        statuses.sort_by_key(|(state, status)| {
+            (
+                state.slot,
+                *status != FundingStatus::Open,
+                *status == FundingStatus::Spent,
+            )
+        });
+        statuses.dedup_by_key(|(state, _)| state.slot);
+        Ok(statuses)
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction};
 use lnquorum_ledger::{ConfirmedSpend, RpcError};
+use lnquorum_protocol::RecoveryPlan;
 use lnquorum_protocol::spend::Account;
 
 use super::Recovery;
@@ -17,6 +18,43 @@ impl Recovery {
             })
             .map(|(outpoint, _)| outpoint)
             .collect()
+    }
+
+    /// Returns the height of the latest payout that is confirmed, but not at `confirmation_depth`.
+    ///
+    /// The inputs of an earlier run's payout are not in `account_outpoints`, so up to `start_height` it
+    /// is recognized by its lock time or `destination`. Anyone can imitate those, hence the bound.
+    pub(super) async fn find_shallow_payout(
+        &self,
+        account_outpoints: &BTreeSet<OutPoint>,
+        destination: &Script,
+        start_height: u32,
+    ) -> Result<Option<u32>, RpcError> {
+        let rpc = self.follower.get_rpc();
+        let (tip, depth) = (
+            rpc.get_tip().await?,
+            self.limits.get_limits().confirmation_depth,
+        );
+        let mut hash = tip.hash;
+        for height in (0..=tip.height)
+            .rev()
+            .take(depth.saturating_sub(1) as usize)
+        {
+            let is_payout = |transaction: &Transaction| {
+                let has_payout_form = matches!(&transaction.output[..], [output]
+                    if *output.script_pubkey == *destination
+                        || transaction.lock_time.to_consensus_u32() == RecoveryPlan::PAYOUT_LOCK_TIME);
+                (has_payout_form && height <= start_height)
+                    || (transaction.input.iter())
+                        .any(|input| account_outpoints.contains(&input.previous_output))
+            };
+            let block = rpc.get_block(hash).await?;
+            if block.txdata.iter().any(is_payout) {
+                return Ok(Some(height));
+            }
+            hash = block.header.prev_blockhash;
+        }
+        Ok(None)
     }
 
     /// Returns what each foreign script has received from the confirmed transactions that spend only

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Script, ScriptBuf};
 use lnquorum_client::SlotRecord;
-use lnquorum_ledger::{LedgerView, SearchStage, SyncError};
+use lnquorum_ledger::{LedgerView, RpcError, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, CommitmentId, RecoveryPlan, Slot};
@@ -143,6 +143,7 @@ impl Recovery {
 
         let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
         let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
+        let mut first_drain_height = None;
         let mut unrequested = commitments;
         let mut account_outpoints = BTreeSet::new();
         let mut withheld_receipts = listing.withheld_receipts;
@@ -183,6 +184,7 @@ impl Recovery {
                 && let Some(height) = self.follower.get_height()
             {
                 let depth = self.limits.get_limits().confirmation_depth;
+                let start_height = *first_drain_height.get_or_insert(height);
                 let drain = self.drain_wallet(&onchain, &plan.destination, &mut account_outpoints);
                 let error = match drain.await {
                     Ok(true) => {
@@ -195,8 +197,25 @@ impl Recovery {
                             && ledger.is_wallet_known
                             && waiting_height.is_none_or(|waiting| height >= waiting) =>
                     {
-                        match self.sum_payouts_sat(&account_outpoints).await {
-                            Ok(payouts_sat) => {
+                        let payouts = async {
+                            let payout_height = self
+                                .find_shallow_payout(
+                                    &account_outpoints,
+                                    &plan.destination,
+                                    start_height,
+                                )
+                                .await?;
+                            Ok::<_, RpcError>((
+                                payout_height,
+                                self.sum_payouts_sat(&account_outpoints).await?,
+                            ))
+                        };
+                        match payouts.await {
+                            Ok((Some(payout_height), _)) => {
+                                waiting_height = Some(payout_height + depth - 1);
+                                None
+                            }
+                            Ok((None, payouts_sat)) => {
                                 return Ok(Progress {
                                     payouts_sat,
                                     ..self.measure_progress(&onchain, progress.key_search)
@@ -275,6 +294,9 @@ impl Recovery {
                 .sum(),
             pending_sat: key_search.as_ref().map_or(0, |search| search.pending_sat),
             abandoned_sat: key_search.as_ref().map_or(0, |search| search.abandoned_sat),
+            unconfirmed_count: key_search
+                .as_ref()
+                .map_or(0, |search| search.unfunded_count),
             key_search,
             ..Progress::default()
         };

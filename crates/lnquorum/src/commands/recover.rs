@@ -140,13 +140,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                         false => println!("{text} This command runs until you stop it."),
                     }
                 }
-                args.run_sweep(&recovery, SweepOptions::default(), |progress| {
-                    println!("{progress}")
-                })
-                .await?;
+                let progress = args
+                    .run_sweep(&recovery, SweepOptions::default(), |progress| {
+                        println!("{progress}")
+                    })
+                    .await?;
                 println!(
                     "Every channel is resolved. Next, to pay out the wallet: lnquorum recover plan"
                 );
+                print_unfunded_count(&progress);
                 Ok(())
             }
             Step::Plan(args) => propose_plan(args).await,
@@ -323,22 +325,17 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
             "{text} HTLCs and our own commitments cannot be found from the keys.\nThe funds that were found are swept: {outcome} Keep the devices, and run this again after a peer has closed."
         ),
     }
-    if let Some(search) = progress
-        .key_search
-        .filter(|search| search.unfunded_count > 0)
-    {
-        println!(
-            "{} uncertified openings have no confirmed funding output. If one confirms, run this again.",
-            search.unfunded_count
-        );
-    }
+    print_unfunded_count(&progress);
+    Ok(())
+}
+
+fn print_unfunded_count(progress: &Progress) {
     if progress.unconfirmed_count > 0 {
         println!(
             "{} channels were never funded. If a funding transaction confirms, run this again.",
             progress.unconfirmed_count
         );
     }
-    Ok(())
 }
 
 fn print_channels(recovery: &Recovery, channels: &[ChannelOverview]) {

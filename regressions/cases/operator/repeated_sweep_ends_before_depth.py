@@ -1,0 +1,45 @@
+"""A repeated `recover sweep` reports completion while the payout has one confirmation.
+
+A one-block reorganization and an eviction then leave all funds in the wallet. With --control `sweep` is not restarted.
+"""
+
+import re
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
+
+
+def check_payout_depth(cluster, is_control):
+    def list_payout_txids():
+        return set(re.findall(r"destination txid=(\w{64})", cluster.read_log("sweep")))
+
+    cluster.set_up(slot_pool_size=4)
+    cluster.start_all()
+    require_true(wait_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
+    for name in ["node", "watchtower", *cluster.voters[3:]]:
+        cluster.stop_process(name)
+    freeze_devices(cluster, (0, 1, 2))
+    approve_plan(cluster, (0, 1, 2))
+    command = "recover sweep --dir rescue --plan plan.proposal --slot-count 100"
+    cluster.start_process("sweep", command)
+    require_true(wait_until(lambda: len(list_payout_txids()) == 2), "no payout of both accounts")
+    cluster.mine_blocks(1)
+    if not is_control:
+        cluster.stop_process("sweep")
+        cluster.start_process("sweep", command)
+    early_status = cluster.wait_for_exit("sweep", 8)
+
+    cluster.call_ledger("invalidateblock", cluster.call_ledger("getblockhash", cluster.get_height()))
+    for txid in list_payout_txids():
+        cluster.call_ledger("simevict", txid)
+    cluster.mine_blocks(2)
+    status = mine_until_exit(cluster, "sweep", 60, 0.5)
+    paid_sat = cluster.get_balance(DESTINATION)
+    return (
+        early_status is None and status == 0 and paid_sat > 0,
+        "exit status 0 only at confirmation_depth",
+        f"status {early_status} at depth 1, and finally {paid_sat} sat paid: {cluster.read_last_line('sweep')}",
+    )
+
+
+run_scenario(check_payout_depth)

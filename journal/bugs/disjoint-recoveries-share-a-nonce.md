@@ -1,6 +1,6 @@
 # Two disjoint recoveries can sign two versions with one nonce
 
-**Found by** a model-run reading of the recovery rules. **Open.**
+**Found by** a model-run reading of the recovery rules. **Fixed for new clusters; open for those with N ≥ 2K that were set up before format 5.**
 
 **Symptom.** At 3-of-7, devices 0 to 2 and devices 3 to 5 have voted on different versions of a merged step. Each set is frozen, approves its own plan, and signs its version.
 
@@ -8,10 +8,15 @@
 
 **Effect.** Two sessions do not reveal the funding key. Three do, and take 3K devices.
 
-**Fixes that were considered, and not built.** Each gives up a promise under smaller faults.
+**Fix.** Neither set can tell this from a loss in which it must sign, so the only fix is to have no uncertified versions. With N ≥ 2K, set-up puts a flag in the signed roster that
+turns off merged steps, and with them ballots and the binding of uncertified versions. Other rosters keep their bytes.
 
-- With 2K devices, sign only certified versions, or bind N-K+1 devices. K survivors could then not close a channel that was lost during an update, against P7.
-- With 2K devices, refuse merged steps and uncertified holds. That suits a new cluster, at a third round for each update. But a merged step that is pending at the upgrade
-  could leave its channel without any close, against P2 and P7, and nothing signed tells a new cluster from an upgraded one. A flag in new manifests would.
+**Cost.** A third round for each update in a new cluster with N ≥ 2K. None at 2-of-3 or 3-of-5.
 
-**Test.** `disjoint_recoveries_sign_at_most_one_version`, which is expected to fail.
+**Rejected.**
+
+- Signing only certified versions, or binding N-K+1 devices, while steps are merged. K survivors could then not close a channel that was lost during an update, against P7.
+- Turning merged steps off in upgraded clusters too. A merged step or a ballot that is pending at the upgrade would leave its channel without any close. A rotation keeps the roster's flags.
+
+**Tests.** `new_cluster_with_two_disjoint_sets_of_k_devices_has_no_merged_steps` and `disjoint_recoveries_sign_at_most_one_version`.
+`disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version` is expected to fail.

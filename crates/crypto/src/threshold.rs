@@ -69,6 +69,11 @@ impl Threshold {
         self.n
     }
 
+    /// Tells whether N is at least 2K, so that two sets of K devices can be disjoint.
+    pub fn has_disjoint_signer_sets(self) -> bool {
+        self.n() >= 2 * self.k()
+    }
+
     /// The set of all devices.
     pub fn devices(self) -> DeviceSet {
         DeviceSet((1 << self.n) - 1)

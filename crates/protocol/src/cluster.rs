@@ -83,7 +83,8 @@ impl Cluster {
                     voter_count,
                     device_count,
                 })?;
-        let quorums = Quorums::derive(roster.threshold, witness_count)?;
+        let mut quorums = Quorums::derive(roster.threshold, witness_count)?;
+        quorums.allows_merged_steps &= !roster.forbids_merged_steps;
         if let Some(index) =
             (1..voter_count).find(|&index| roster.voters[..index].contains(&roster.voters[index]))
         {

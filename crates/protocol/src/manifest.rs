@@ -18,6 +18,11 @@ pub struct Roster {
     pub threshold: Threshold,
     /// The N devices, then the witnesses.
     pub voters: Vec<PublicIdentity>,
+    /// Whether steps are not merged, however many voters there are. Set-up sets it for N ≥ 2K, where
+    /// disjoint recoveries could otherwise sign two uncertified versions of a commitment with one nonce.
+    /// The group keys depend on it through the roster's fingerprint, and so does the cluster id.
+    #[borsh(skip)]
+    pub forbids_merged_steps: bool,
 }
 
 impl Roster {

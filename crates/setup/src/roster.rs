@@ -47,6 +47,8 @@ pub struct RosterFile {
     /// Whether the operator's key may only read and submit approved acts. In a roster of format 1
     /// or 2, it is a watchtower key.
     pub restricts_operator: bool,
+    /// See [`Roster::forbids_merged_steps`]. It is false in a roster of formats 1 to 4.
+    pub forbids_merged_steps: bool,
     /// Sorted by name: devices, witnesses, the node, the watchtowers, then the operator.
     pub participants: Vec<Participant>,
     /// The limits of the policy rules.
@@ -89,6 +91,7 @@ impl RosterFile {
             witness_count: options.witness_count,
             is_local: options.is_local,
             restricts_operator: true,
+            forbids_merged_steps: options.threshold.has_disjoint_signer_sets(),
             participants,
             limits: options.limits,
         };
@@ -133,7 +136,9 @@ impl RosterFile {
 
     /// Returns the quorum sizes.
     pub fn derive_quorums(&self) -> Result<Quorums, SetupError> {
-        Ok(Quorums::derive(self.threshold, self.witness_count.into())?)
+        let mut quorums = Quorums::derive(self.threshold, self.witness_count.into())?;
+        quorums.allows_merged_steps &= !self.forbids_merged_steps;
+        Ok(quorums)
     }
 
     /// Iterates over the devices, then the witnesses.
@@ -150,6 +155,7 @@ impl RosterFile {
             chain_hash: self.chain_hash,
             threshold: self.threshold,
             voters,
+            forbids_merged_steps: self.forbids_merged_steps,
         }
     }
 
@@ -274,11 +280,13 @@ impl RosterFile {
     }
 }
 
-/// The two flags share the byte that `is_local` has in formats 1 and 2, so that the fingerprints of
+/// The flags share the byte that `is_local` has in formats 1 and 2, so that the fingerprints of
 /// those rosters stay valid.
 impl BorshSerialize for RosterFile {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = u8::from(self.is_local) | u8::from(self.restricts_operator) << 1;
+        let flags = u8::from(self.is_local)
+            | u8::from(self.restricts_operator) << 1
+            | u8::from(self.forbids_merged_steps) << 2;
         (
             self.chain_hash,
             self.threshold,
@@ -295,8 +303,8 @@ impl BorshDeserialize for RosterFile {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (chain_hash, threshold, witness_count, flags, participants, limits) =
             <(_, _, _, u8, _, _)>::deserialize_reader(reader)?;
-        if flags > 3 {
-            let reason = format!("expected roster flags of at most 3, got {flags}");
+        if flags > 7 {
+            let reason = format!("expected roster flags of at most 7, got {flags}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
         Ok(Self {
@@ -305,6 +313,7 @@ impl BorshDeserialize for RosterFile {
             witness_count,
             is_local: flags & 1 != 0,
             restricts_operator: flags & 2 != 0,
+            forbids_merged_steps: flags & 4 != 0,
             participants,
             limits,
         })
@@ -361,6 +370,7 @@ mod tests {
                 witness_count: 0,
                 is_local: false,
                 restricts_operator: true,
+                forbids_merged_steps: false,
                 participants: names
                     .into_iter()
                     .zip(hosts)

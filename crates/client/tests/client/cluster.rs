@@ -152,6 +152,7 @@ impl TestCluster {
             .collect();
         let manifest = Manifest {
             roster: Roster {
+                forbids_merged_steps: false,
                 chain_hash: ChainHash::REGTEST.to_bytes(),
                 threshold,
                 voters: identities

@@ -1,7 +1,7 @@
 //! Recovery: one last ballot, whose quorum is the K frozen devices.
 //!
 //! A device stores its entry when it is frozen. It pins, once for each number, a version that this
-//! entry justifies, or its own, when its console approves a plan.
+//! entry justifies, its own, or a sibling of its last step, when its console approves a plan.
 //! It approves and signs only its pin or, without pin and lock, its certified version.
 
 use super::BallotModel;
@@ -115,9 +115,24 @@ fn can_pin(model: &BallotModel, device: &Voter, proposal: Proposal) -> bool {
         && match find_pin(model, device, model.tree.get_number(version)) {
             Some(pin) => model.tree.get_commitment(pin) == model.tree.get_commitment(version),
             None => {
-                proposal.is_justified_by(model, &entry) || is_own_version(model, device, version)
+                proposal.is_justified_by(model, &entry)
+                    || is_own_version(model, device, version)
+                    || admits_sibling(model, device, proposal)
             }
         }
+}
+
+/// Whether `device` has voted on nothing since its certified merged step, and `proposal` is a hold on
+/// that step's parent of no lower rank.
+fn admits_sibling(model: &BallotModel, device: &Voter, proposal: Proposal) -> bool {
+    let (tree, record) = (&model.tree, &device.record);
+    let step = tree.get_step(record.certified);
+    let (Some(own), Proposal::Fresh(fresh)) = (step.merged_hold, proposal) else {
+        return false;
+    };
+    (record.pending, record.sign_watermark, record.ballot) == ([None; 2], None, 0)
+        && tree.get_step(step.parent).proposals[1..].contains(&fresh)
+        && fresh.rank >= own.rank
 }
 
 /// Whether `version` is the commitment of the lock of `device` or, without one, of its certified state.

@@ -15,8 +15,8 @@ use super::pending_holds::PendingHolds;
 use super::records::Records;
 use super::{Context, VoteRecord, Voter};
 use crate::{
-    BallotProposal, ClosingVersion, Cluster, CommitmentId, LocalCommitment, MAX_LOCK_COUNT,
-    Missing, Refusal, Request, Response, SlotState,
+    BallotProposal, ClosingVersion, Cluster, CommitmentId, InvalidRequest, LocalCommitment,
+    MAX_LOCK_COUNT, Missing, Refusal, Request, Response, SlotState, StateSource, compute_rank,
 };
 
 /// Precedes an unbound [`RecoveryVersion`]. A bound one starts with the tag of its proposal.
@@ -84,6 +84,29 @@ impl VoteRecord {
             .filter(|proposed| proposed.is_bound)
     }
 
+    /// Tells whether `state` results from a merged step, this device has voted on nothing since, and
+    /// `proposal` has a hold on the same parent of no lower rank. The device would admit `proposal`
+    /// if the node had withheld the certificate of `state`.
+    fn admits_sibling(&self, state: &SlotState, proposal: &BallotProposal) -> bool {
+        let BallotProposal::Fresh {
+            certified,
+            hold: Some(hold),
+        } = proposal
+        else {
+            return false;
+        };
+        let parent = &certified.state;
+        let count_secrets = |state: &SlotState| Some(state.channel.as_ref()?.history.count);
+        let stores_secret = compute_rank(0, Some(&hold.operations)) > 0;
+        self.pending.is_empty()
+            && self.sign_watermark.is_none()
+            && self.get_ballots().is_none()
+            && state.sequence == parent.sequence + 1
+            && state.revoked_count == parent.get_next_local_number()
+            && state.get_next_local_number() == parent.get_next_local_number() + 1
+            && (stores_secret || count_secrets(state) == count_secrets(parent))
+    }
+
     /// Returns the version of commitment `number` that this device has signed or is bound to.
     fn find_bound_commitment(&self, number: u64) -> Option<&LocalCommitment> {
         let signed = self
@@ -100,12 +123,15 @@ impl VoteRecord {
 impl Records {
     /// Requires that no vote of this device has helped to certify a close with another version, or a
     /// step that `proposal` contradicts. The version of its own lock, or else of its certified state,
-    /// passes under any proposal: an earlier recovery may have known only an older one.
+    /// passes under any proposal: an earlier recovery may have known only an older one. So does a
+    /// version that `is_confirmed`, because no other can close the channel any more.
     fn check_recovery_version(
         &self,
+        cluster: &Cluster,
         holds: &PendingHolds,
         proposal: &BallotProposal,
         version: &ClosingVersion,
+        is_confirmed: bool,
     ) -> Result<(), Refusal> {
         let (slot, number) = (proposal.get_slot(), version.get_number());
         let record = self.slots.get(&slot).ok_or(Missing::State(slot))?;
@@ -119,11 +145,17 @@ impl Records {
                 .and_then(|certified| certified.state.get_local_commitment(number)),
         };
         let entry = votes.build_entry(slot, holds.compute_rank(self));
+        // With 2K devices, those outside this set can complete an earlier plan's certified version.
+        let is_sibling = !cluster.threshold().has_disjoint_signer_sets()
+            && (record.certified.as_ref())
+                .is_some_and(|certified| votes.admits_sibling(&certified.state, proposal));
         let is_admitted = match votes.find_bound_commitment(number) {
             Some(bound) => *bound == version.commitment,
             None if votes.iter_bound_versions().count() >= MAX_LOCK_COUNT => false,
             None => {
                 own.as_ref() == Some(&version.commitment)
+                    || is_confirmed
+                    || is_sibling
                     || proposal.is_justified_by(&version.build_prepare(0), &entry)
             }
         };
@@ -172,6 +204,20 @@ impl Voter {
         }
     }
 
+    /// Tells whether `local` has spent the funding output at `confirmation_depth`.
+    fn is_commitment_confirmed(&self, local: &LocalCommitment, context: &Context) -> bool {
+        let certified = self.get_certified(local.slot);
+        let Some(channel) = (certified.as_ref()).and_then(|own| own.state.channel.as_ref()) else {
+            return false;
+        };
+        let spend = (context.ledger).get_spend(&channel.parameters().funding_outpoint);
+        spend.is_some_and(|spend| {
+            spend.depth >= self.get_settings().limits.confirmation_depth
+                && (channel.setup.context.build_commitment(&local.content))
+                    .is_ok_and(|commitment| commitment.txid == spend.transaction.compute_txid())
+        })
+    }
+
     /// Stores the version of `proposal` for the console's review, in place of an earlier unbound one.
     pub(super) fn adopt_recovery_version(
         &self,
@@ -179,11 +225,16 @@ impl Voter {
         context: &Context,
     ) -> Result<Response, Refusal> {
         self.check_recovery_coordinator(context)?;
+        // Without merged steps, the newest certified commitment is unrevoked and has only one version.
+        if !self.cluster.quorums().allows_merged_steps {
+            return Err(Refusal::Invalid(InvalidRequest::UncertifiedVersion));
+        }
         let version = self.validate_proposal(proposal)?;
         let slot = proposal.get_slot();
         let holds = self.validate_pending_holds(slot);
+        let is_confirmed = self.is_commitment_confirmed(&version.commitment, context);
         let mut records = self.records.lock();
-        records.check_recovery_version(&holds, proposal, &version)?;
+        records.check_recovery_version(&self.cluster, &holds, proposal, &version, is_confirmed)?;
         let votes = &mut records.modify_votes(slot).votes;
         let versions = &mut votes.merged.get_or_insert_default().recovery_versions;
         versions.retain(|stored| stored.is_bound);
@@ -207,12 +258,17 @@ impl Voter {
             return Err(Refusal::Unauthorized);
         }
         let holds = self.validate_pending_holds(id.slot);
-        let mut records = self.records.lock();
-        let proposed = (records.slots.get(&id.slot))
-            .and_then(|record| record.votes.find_recovery_version(id))
+        let RecoveryVersion {
+            proposal, version, ..
+        } = (self.records.lock().slots.get(&id.slot))
+            .and_then(|record| record.votes.find_recovery_version(id).cloned())
             .ok_or(Missing::State(id.slot))?;
+        let is_confirmed = self.is_commitment_confirmed(&version.commitment, context);
+        let mut records = self.records.lock();
         // The device may have signed, or adopted a state or a lock, since the proposal.
-        records.check_recovery_version(&holds, &proposed.proposal, &proposed.version)?;
+        records.check_recovery_version(&self.cluster, &holds, &proposal, &version, is_confirmed)?;
+        // Another proposal may have replaced it while the records were unlocked.
+        (records.slots[&id.slot].votes.find_recovery_version(id)).ok_or(Missing::State(id.slot))?;
         let votes = &mut records.modify_votes(id.slot).votes;
         for stored in &mut votes.merged.get_or_insert_default().recovery_versions {
             stored.is_bound |= stored.version.commitment.compute_id() == id;

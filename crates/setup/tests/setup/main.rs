@@ -117,6 +117,30 @@ fn every_participant_gets_the_same_manifest_and_working_addresses() {
 }
 
 #[test]
+fn new_cluster_with_two_disjoint_sets_of_k_devices_has_no_merged_steps() {
+    let allows_merged_steps = |hosts: &Hosts| {
+        let directory = VoterDirectory::load(&hosts.get_path("device0")).unwrap();
+        let cluster = lnquorum_protocol::Cluster::new(directory.manifest).unwrap();
+        cluster.quorums().allows_merged_steps
+    };
+    assert!(allows_merged_steps(&Hosts::set_up()));
+
+    let hosts = Hosts(TempDir::new().unwrap());
+    let devices = ["device0", "device1", "device2", "device3"];
+    for name in devices.into_iter().chain(["node"]) {
+        hosts.initialize_participant(name).unwrap();
+    }
+    let fingerprint = hosts.create_roster(|options| {
+        (options.threshold, options.witness_count) = (Threshold::new(2, 4).unwrap(), 0);
+    });
+    let fingerprint = fingerprint.unwrap();
+    for name in devices.repeat(4) {
+        hosts.advance(name, fingerprint).unwrap();
+    }
+    assert!(!allows_merged_steps(&hosts));
+}
+
+#[test]
 fn exchange_directory_holds_no_secret() {
     let hosts = Hosts::set_up();
     let entries = hosts.get_path("exchange").read_dir().unwrap();

@@ -33,7 +33,10 @@ impl Fixture {
     }
 
     fn start_with_shape(shape: (u8, u8, u8)) -> Self {
-        let keys = ClusterKeys::generate(shape, build_test_limits(), 1).unwrap();
+        Self::start_with_keys(ClusterKeys::generate(shape, build_test_limits(), 1).unwrap())
+    }
+
+    fn start_with_keys(keys: ClusterKeys) -> Self {
         let cluster = InProcessCluster::start(keys);
         let mut node = cluster.connect_node();
         let channel = open_channel(&cluster, &mut node, SLOT);
@@ -518,17 +521,134 @@ fn second_recovery_signs_a_bound_version_that_its_new_device_has_certified() {
     close_with_second_set(false);
 }
 
-/// An open bug; see `journal/bugs/second-recovery-set-cannot-plan.md`.
 #[test]
-#[should_panic(expected = "device 3 refuses the bound version")]
 fn second_recovery_signs_a_bound_version_whose_sibling_is_certified() {
     close_with_second_set(true);
+}
+
+/// Certifies `step`, and gives its certificate only to device 3.
+fn certify_on_device_3(fixture: &mut Fixture, step: &PreparedStep) {
+    fixture.node.colluders.clear();
+    fixture.node.targets = vec![2, 3, 4, 5, 6];
+    let votes = fixture.node.collect_votes(step);
+    let certified = fixture.node.certify_step(step, &votes).unwrap();
+    let response = fixture.node.call(3, Request::Adopt(certified));
+    assert_eq!(response, Some(Response::Recorded));
+}
+
+fn vote_to_close_on_device_3(fixture: &mut Fixture) {
+    let state = fixture.node.get_state(SLOT).unwrap();
+    fixture.node.targets = vec![3];
+    let commitment = state.get_newest_local_commitment().unwrap();
+    assert_eq!(fixture.node.collect_close_votes(&commitment).0.len(), 1);
+}
+
+#[test]
+fn sibling_of_a_certified_version_is_refused_after_a_later_vote_or_without_its_secret() {
+    for case in ["step vote", "close vote", "stored secret"] {
+        let mut fixture = Fixture::start();
+        (fixture.channel.sign_remote(&mut fixture.node, Vec::new())).unwrap();
+        let (step, _) = fixture.prepare_merged_step(case == "stored secret");
+        let (_, sibling) = fixture.prepare_merged_step(false);
+        certify_on_device_3(&mut fixture, &step);
+        if case == "step vote" {
+            let child = (fixture.node).prepare_step(SLOT, vec![Operation::ForgetRelease(7)]);
+            fixture.propose_step(&child, &[3]);
+        } else if case == "close vote" {
+            vote_to_close_on_device_3(&mut fixture);
+        }
+        let mut recovery = fixture.freeze_devices([1, 2, 3]);
+        let response = fixture.bind_device(&mut recovery, 3, &sibling);
+        assert_eq!(response, Response::Refused(Refusal::Conflict), "{case}");
+    }
+}
+
+/// Devices 0 to 2 sign a pending version, and device 3 has voted to close with its certified sibling.
+/// Returns the answer of device 3 to a second recovery, once that version has `depth` confirmations.
+fn bind_device_with_close_vote(depth: u32) -> Response {
+    let mut fixture = Fixture::start();
+    let [(step, _), (sibling, proposal)] = [(); 2].map(|()| fixture.prepare_merged_step(false));
+    fixture.propose_step(&sibling, &[0]);
+    let parent = fixture.node.certified[&SLOT].clone();
+    certify_on_device_3(&mut fixture, &step);
+    vote_to_close_on_device_3(&mut fixture);
+    fixture.node.certified.insert(SLOT, parent);
+    let mut recovery = fixture.start_recovery();
+    for device in 0..3 {
+        fixture.bind_device(&mut recovery, device, &proposal);
+    }
+    let certificate = fixture.submit_plan([0, 1, 2], &proposal);
+    let transaction = recovery.sign_close(&certificate).unwrap();
+    if depth > 0 {
+        (fixture.cluster.ledger.mine_transactions(&[transaction])).unwrap();
+        fixture.cluster.ledger.mine(depth - 1);
+    }
+    let mut recovery = fixture.freeze_devices([1, 2, 3]);
+    fixture.bind_device(&mut recovery, 3, &proposal)
+}
+
+/// The HTLC transactions of that version need the second plan.
+#[test]
+fn second_recovery_binds_a_version_that_has_confirmed() {
+    let depth = build_test_limits().confirmation_depth;
+    assert_eq!(bind_device_with_close_vote(depth), Response::Recorded);
+    let response = bind_device_with_close_vote(depth - 1);
+    assert_eq!(response, Response::Refused(Refusal::Conflict));
+}
+
+/// An open bug; see `journal/bugs/second-recovery-set-cannot-plan.md`.
+#[test]
+#[should_panic(expected = "left: Refused(Conflict)")]
+fn second_recovery_binds_an_unconfirmed_version_despite_a_close_vote() {
+    assert_eq!(bind_device_with_close_vote(0), Response::Recorded);
+}
+
+#[test]
+fn disjoint_recoveries_sign_at_most_one_version() {
+    let keys = ClusterKeys::generate((3, 7, 0), build_test_limits(), 1).unwrap();
+    let mut fixture = Fixture::start_with_keys(keys.forbid_merged_steps());
+    fixture.node.colluders.clear();
+    let certified = fixture.node.certified[&SLOT].clone();
+    let build_proposal = |hold| BallotProposal::Fresh {
+        certified: certified.clone(),
+        hold,
+    };
+    let versions = [[0, 1, 2], [3, 4, 5]].map(|devices| {
+        fixture.node.targets = HONEST_VOTERS.to_vec();
+        let mut operations =
+            (fixture
+                .channel
+                .build_merged_step(&mut fixture.node, false, Vec::new()))
+            .unwrap();
+        assert!(fixture.node.submit(SLOT, operations.clone()).is_err());
+        operations.truncate(1);
+        let step = fixture.node.prepare_step(SLOT, operations.clone());
+        fixture.node.targets = devices.to_vec();
+        assert_eq!(fixture.node.collect_votes(&step).votes.len(), 3);
+        let hold = lnquorum_protocol::Hold {
+            amendment: None,
+            operations,
+            offer_statements: Vec::new(),
+        };
+        (devices, build_proposal(Some(hold)))
+    });
+    let [first, second] = versions.map(|(devices, proposal)| {
+        let mut recovery = fixture.freeze_devices(devices);
+        for device in devices {
+            let response = propose_version(&mut recovery, device, &proposal);
+            assert!(matches!(response, Response::Refused(_)), "{response:?}");
+        }
+        recovery
+            .sign_close(&fixture.submit_plan(devices, &build_proposal(None)))
+            .unwrap()
+    });
+    assert_eq!(first, second);
 }
 
 /// An open bug; see `journal/bugs/disjoint-recoveries-share-a-nonce.md`.
 #[test]
 #[should_panic(expected = "two versions are signed with one nonce")]
-fn disjoint_recoveries_sign_at_most_one_version() {
+fn disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version() {
     let mut fixture = Fixture::start_with_shape((3, 7, 0));
     fixture.node.colluders.clear();
     let versions = [[0, 1, 2], [3, 4, 5]].map(|devices| {

@@ -52,6 +52,7 @@ impl ClusterKeys {
             .map(|_| IdentityKey::generate(&mut rng))
             .collect();
         let roster = Roster {
+            forbids_merged_steps: false,
             chain_hash: ChainHash::REGTEST.to_bytes(),
             threshold,
             voters: identities
@@ -95,6 +96,15 @@ impl ClusterKeys {
             node,
             watchtower,
         })
+    }
+
+    /// Sets [`Roster::forbids_merged_steps`], as set-up does for N ≥ 2K.
+    #[must_use]
+    pub fn forbid_merged_steps(mut self) -> Self {
+        let mut manifest = self.cluster.manifest().clone();
+        manifest.roster.forbids_merged_steps = true;
+        self.cluster = Arc::new(Cluster::new(manifest).expect("the manifest was validated"));
+        self
     }
 
     /// Returns a copy of one voter's secrets.

@@ -127,6 +127,11 @@ impl Broadcaster<'_> {
         let max_feerate = compute_package_feerate(&terms, WALLET_INPUT_WEIGHT, terms.max_fee_sat);
         let is_worth_fee = match close.deadline {
             Some(_) => compute_fee_sat(max_feerate, terms.parent_weight) > terms.parent_fee_sat,
+            // A recovery ends without a channel that it abandons, so only its stake may decide that.
+            None if self.role == crate::Role::Recovery => {
+                compute_package_feerate(&terms, WALLET_INPUT_WEIGHT, stake_cap_sat)
+                    >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT)
+            }
             None => max_feerate >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT),
         };
         if !is_worth_fee && result.is_err() && !format.has_commitment_fee() {

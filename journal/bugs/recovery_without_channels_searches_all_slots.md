@@ -4,8 +4,10 @@
 
 **Symptom.** `recover sweep` took minutes to end, and warned of a lost state. Four regression cases avoided that with `--slot-count 100`.
 
-**Cause.** Devices without any record may have been wiped under formats 1 to 3, but the listing that decided this omits the unused slots of the pool.
+**Cause.** Devices without the record of a slot may have been wiped under formats 1 to 3, and a cluster that never had a channel looked the same.
 
-**Fix.** The devices' slot counts decide. With reserved slots but no channel, the first 16,384 slots are still searched, in case a node of those formats refilled its pool on wiped devices.
+**Fix.** A node's stored epoch counts as a record. The first 16,384 slots are then still searched, in case a node of those formats started again on wiped devices.
+
+**Wrong guess.** That the slot pool is reserved on the voters, so that their slot counts could decide. It is not, and the cases still failed.
 
 **Test.** `operator/running_sweep_blames_honest_devices` and three `operator/recovery_*` cases, without `--slot-count`.

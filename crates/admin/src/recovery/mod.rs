@@ -28,7 +28,8 @@ use lnquorum_crypto::{DeviceSet, PublicIdentity};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    CertifiedState, Cluster, Request, Response, Slot, SlotState, VoterIndex, VoterStatus,
+    CertifiedState, Cluster, ReportRequest, Request, Response, Slot, SlotState, VoterIndex,
+    VoterStatus,
 };
 use lnquorum_setup::{CoordinatorDirectory, Name};
 use tokio::time::Instant;
@@ -59,8 +60,8 @@ pub struct Recovery {
     misfunded_slots: BTreeSet<Slot>,
     /// The result of [`Self::find_openings`] when the records were read.
     openings: Vec<(Arc<SlotState>, FundingStatus)>,
-    /// Whether any device has reserved a slot. `records` omits the unused slots of the pool.
-    has_reserved_slots: bool,
+    /// Whether any device has stored the epoch of a node process.
+    has_node_epoch: bool,
 }
 
 impl Recovery {
@@ -85,7 +86,8 @@ impl Recovery {
         key: PublicIdentity,
     ) -> Result<Self, AdminError> {
         let (devices, lost_devices) = wait_until_frozen(&client, key).await?;
-        let statuses = join_all(devices.iter().map(|device| read_status(&client, device))).await;
+        let epoch_flags =
+            join_all(devices.iter().map(|device| has_node_epoch(&client, device))).await;
         let mut recovery = Self {
             limits: DeviceLimits::from_devices(client.clone(), devices).await?,
             client,
@@ -95,7 +97,7 @@ impl Recovery {
             records: Vec::new(),
             misfunded_slots: BTreeSet::new(),
             openings: Vec::new(),
-            has_reserved_slots: (statuses.iter().flatten()).any(|status| status.slot_count > 0),
+            has_node_epoch: epoch_flags.contains(&true),
         };
         recovery.read_records().await?;
         Ok(recovery)
@@ -112,10 +114,10 @@ impl Recovery {
         self.lost_devices
     }
 
-    /// Tells whether any device has the record of a slot. Without one, either no node has ever run, or
+    /// Tells whether any device has the record of a slot or an epoch. Without one, either no node has ever run, or
     /// all have lost their state under formats 1 to 3, which do not record that.
     pub fn has_records(&self) -> bool {
-        self.has_reserved_slots || !self.records.is_empty()
+        self.has_node_epoch || !self.records.is_empty()
     }
 
     /// Gives the frozen devices every later certified state that another surviving voter has, and
@@ -262,6 +264,11 @@ impl Recovery {
             .iter()
             .filter_map(|record| record.certified.as_ref())
     }
+}
+
+async fn has_node_epoch(client: &Client, device: VoterIndex) -> bool {
+    let request = Request::GetReport(ReportRequest::for_amendments(u32::MAX));
+    matches!(client.request(device, request).await, Ok(Response::Report(report)) if report.statement.epoch.is_some())
 }
 
 async fn read_status(client: &Client, device: VoterIndex) -> Option<VoterStatus> {

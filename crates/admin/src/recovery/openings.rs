@@ -17,7 +17,7 @@ impl Recovery {
         if !self.lost_devices.is_empty() || !self.has_records() {
             return self.limits.get_limits().max_slot_count;
         }
-        // Under formats 1 to 3, a node may have reserved its pool again on devices that were all wiped.
+        // Under formats 1 to 3, a node may have started again on devices that were all wiped.
         if self.records.is_empty() {
             return FIRST_BATCH_SLOT_COUNT.min(self.limits.get_limits().max_slot_count);
         }

@@ -57,6 +57,10 @@ pub struct Behavior {
     pub delays_ms: BTreeMap<String, u64>,
     /// The `chain` field of `getblockchaininfo`; `None` is `regtest`.
     pub chain: Option<String>,
+    /// The `signet_challenge` field of `getblockchaininfo`.
+    pub signet_challenge: Option<String>,
+    /// The `initialblockdownload` field of `getblockchaininfo`.
+    pub is_initial_download: bool,
     /// The height of the first block that `getblock` returns; `None` disables pruning.
     pub prune_height: Option<u32>,
     /// The state of `txindex`.
@@ -71,7 +75,7 @@ pub struct Behavior {
     pub lacks_estimate: bool,
     /// The lowest feerate that is mined and estimated. The mempool's minimum is unchanged.
     pub mining_sat_per_vb: u64,
-    /// What `estimatesmartfee` reports instead of the feerate that is mined.
+    /// What `estimatesmartfee` reports for every target. With `None` it falls with the target.
     pub estimate_sat_per_vb: Option<u32>,
 }
 

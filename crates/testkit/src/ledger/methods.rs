@@ -157,11 +157,14 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                 "blocks": tip_height,
                 "bestblockhash": tip_hash,
                 "time": chain.get_tip().block.header.time,
-                "initialblockdownload": false,
+                "initialblockdownload": behavior.is_initial_download,
                 "pruned": behavior.prune_height.is_some(),
             });
             if let Some(prune_height) = behavior.prune_height {
                 info["pruneheight"] = json!(prune_height);
+            }
+            if let Some(challenge) = &behavior.signet_challenge {
+                info["signet_challenge"] = json!(challenge);
             }
             info
         }
@@ -254,7 +257,12 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         }
         "estimatesmartfee" => {
             let estimate = (behavior.estimate_sat_per_vb).map(FeeRate::from_sat_per_vb_u32);
-            json!({"feerate": to_btc_per_kvb(estimate.unwrap_or(state.get_mining_feerate())), "blocks": 2})
+            let target_blocks = parse_param::<u32>(params, 0)?.max(2);
+            let feerate = estimate.unwrap_or(state.estimate_feerate(target_blocks));
+            json!({"feerate": to_btc_per_kvb(feerate), "blocks": target_blocks})
+        }
+        "getrawmempool" => {
+            Value::from_iter((state.mempool.list_entries()).map(|(_, entry)| json!(entry.txid)))
         }
         "getmempoolinfo" => {
             json!({"size": state.mempool.get_size(), "mempoolminfee": to_btc_per_kvb(state.get_admission_feerate())})

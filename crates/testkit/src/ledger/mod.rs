@@ -129,7 +129,11 @@ impl Ledger {
 
     /// Replaces the whole behavior.
     pub fn set_behavior(&self, behavior: Behavior) {
-        self.state.write().behavior = Arc::new(behavior);
+        let mut state = self.state.write();
+        if behavior.mining_sat_per_vb > state.behavior.mining_sat_per_vb {
+            state.fee_rise_height = state.chain.get_height();
+        }
+        state.behavior = Arc::new(behavior);
     }
 
     /// Returns the height of the tip.

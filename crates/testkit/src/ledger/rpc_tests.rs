@@ -159,3 +159,19 @@ async fn core_28_is_refused_with_the_reason_until_it_is_upgraded() {
     follower.wait_until_synced().await;
     assert_eq!(follower.get_height(), Some(ledger.get_height()));
 }
+
+#[tokio::test]
+async fn the_estimate_falls_with_its_target_and_follows_a_lasting_rise() {
+    let behavior = Behavior {
+        mining_sat_per_vb: 20,
+        ..Behavior::default()
+    };
+    let (_server, rpc, ledger, _) = start_ledger(behavior).await;
+    for (block_count, expected) in [(0, [20, 17, 11, 5]), (16, [20, 20, 20, 8]), (48, [20; 4])] {
+        ledger.mine(block_count);
+        for (target_blocks, sat_per_vb) in [1, 4, 16, 64].into_iter().zip(expected) {
+            let feerate = rpc.estimate_feerate(target_blocks).await.unwrap();
+            assert_eq!(feerate, FeeRate::from_sat_per_vb_u32(sat_per_vb));
+        }
+    }
+}

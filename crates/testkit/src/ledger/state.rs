@@ -24,6 +24,8 @@ pub(super) struct State {
     pub policy: MempoolPolicy,
     /// The lowest feerate that is accepted and mined, if a test has set one.
     pub min_feerate: Option<FeeRate>,
+    /// The height of the tip at the last rise of `Behavior::mining_sat_per_vb`.
+    pub fee_rise_height: u32,
     pub faucet_outpoint: OutPoint,
     acceptance_times: HashMap<Txid, Timestamp>,
 }
@@ -38,6 +40,7 @@ impl State {
             mempool: Mempool::default(),
             policy: MempoolPolicy::default(),
             min_feerate: None,
+            fee_rise_height: 0,
             acceptance_times: HashMap::new(),
         }
     }
@@ -106,6 +109,21 @@ impl State {
         let sat_per_kwu = self.behavior.mining_sat_per_vb.saturating_mul(250);
         self.get_base_feerate()
             .max(FeeRate::from_sat_per_kwu(sat_per_kwu))
+    }
+
+    /// Returns the estimate for `target_blocks`: the mining feerate for two blocks, 15% of it less
+    /// for each doubling, and a quarter from 64 blocks on. Like bitcoind's it follows a lasting rise,
+    /// because each block since the rise shortens the target by one.
+    pub fn estimate_feerate(&self, target_blocks: u32) -> FeeRate {
+        let age_blocks = self.chain.get_height().saturating_sub(self.fee_rise_height);
+        let doubling_count = target_blocks
+            .saturating_sub(age_blocks)
+            .clamp(2, 64)
+            .ilog2()
+            - 1;
+        let sat_per_kwu = self.get_mining_feerate().to_sat_per_kwu();
+        let discount = sat_per_kwu.saturating_mul(15 * u64::from(doubling_count)) / 100;
+        FeeRate::from_sat_per_kwu(sat_per_kwu - discount).max(self.get_base_feerate())
     }
 
     pub fn mine_from_mempool(&mut self) {

@@ -29,6 +29,9 @@ pub enum SyncError {
         /// The server's genesis block.
         actual: BlockHash,
     },
+    /// The server is on a signet with this challenge. All signets have the same genesis block.
+    #[error("the ledger is on a custom signet with challenge {0:?}, expected the default signet")]
+    CustomSignet(String),
     /// The server, whose `CLIENT_VERSION` this is, cannot relay a zero-fee commitment.
     #[error(
         "the ledger is Bitcoin Core {}.{}, which does not relay the ephemeral dust of a commitment's anchor; use version 29 or later",
@@ -58,6 +61,7 @@ impl SyncError {
             self,
             Self::WrongNetwork { .. }
                 | Self::WrongGenesisBlock { .. }
+                | Self::CustomSignet(_)
                 | Self::UnsupportedVersion(_)
                 | Self::Pruned { .. }
                 | Self::Rpc(RpcError::InvalidConfig(_))

@@ -57,11 +57,8 @@ impl RpcClient {
             mempoolminfee: Amount,
         }
         let results = futures::join!(
-            self.call_coalesced::<Estimate>(
-                "estimatesmartfee",
-                json!([block_count.clamp(1, 1008)])
-            ),
-            self.call_coalesced::<Mempool>("getmempoolinfo", json!([])),
+            self.call_optional::<Estimate>("estimatesmartfee", json!([block_count.clamp(1, 1008)])),
+            self.call_optional::<Mempool>("getmempoolinfo", json!([])),
         );
         // Core 31 reports feerates down to 0.1 sat/vB, which older nodes do not relay.
         let convert = |per_kvb: Amount| {

@@ -7,7 +7,9 @@ use std::{
 };
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, TxOut};
-use lnquorum_protocol::{Cluster, spend::Account};
+use lnquorum_protocol::Cluster;
+use lnquorum_protocol::ledger::MAX_LISTED_OUTPUT_COUNT;
+use lnquorum_protocol::spend::{Account, WalletInput};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -55,7 +57,7 @@ impl FollowerConfig {
         }
     }
 
-    fn find_script(&self, script: &Script) -> Option<usize> {
+    pub(crate) fn find_script(&self, script: &Script) -> Option<usize> {
         (self.wallet_scripts.iter()).position(|tracked| tracked.as_script() == script)
     }
 }
@@ -227,6 +229,12 @@ impl Follower {
         Some(state.get_depth(state.index.wallet.get(outpoint)?.spend_height?))
     }
 
+    /// Adds those of the untrusted `outpoints` that the server shows as unspent outputs of a tracked
+    /// script, before the wallet scan has ended. It skips an outpoint if a block arrives meanwhile.
+    pub async fn import_wallet_outputs(&self, outpoints: &[OutPoint]) {
+        wallet_scan::import_outputs(&self.shared, outpoints).await
+    }
+
     /// Returns the confirmed unspent outputs of the tracked `script`, in no particular order.
     pub fn list_wallet_outputs(&self, script: &Script) -> Vec<(OutPoint, Amount)> {
         let script_index = self.shared.config.find_script(script);
@@ -312,6 +320,16 @@ impl LedgerView for Follower {
             transaction,
             depth: state.get_depth(height),
         })
+    }
+
+    fn list_largest_outputs(&self, script: &Script) -> Vec<WalletInput> {
+        let mut outputs = self.list_wallet_outputs(script);
+        outputs.sort_by_key(|(_, value)| *value);
+        let largest = outputs.into_iter().rev().take(MAX_LISTED_OUTPUT_COUNT);
+        Vec::from_iter(largest.map(|(outpoint, value)| WalletInput {
+            outpoint,
+            value_sat: value.to_sat(),
+        }))
     }
 
     fn get_balance_sat(&self, script: &Script) -> u64 {

@@ -13,6 +13,7 @@ mod follower;
 mod http;
 mod index;
 mod lookup;
+mod mempool_index;
 mod methods;
 mod progress;
 mod replay;

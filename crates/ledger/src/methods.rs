@@ -42,6 +42,8 @@ pub struct ChainTip {
     /// bitcoind's name of the server's network.
     #[serde(rename = "chain")]
     pub network: String,
+    /// On a signet, the hexadecimal script that signs its blocks.
+    pub signet_challenge: Option<String>,
     /// The lowest block that the server has not pruned.
     #[serde(default, rename = "pruneheight")]
     pub prune_height: u32,
@@ -289,7 +291,7 @@ impl RpcClient {
 
     /// Returns, for each outpoint, the mempool transaction that spends it
     /// (`gettxspendingprevout`).
-    pub async fn get_mempool_spenders(
+    pub(crate) async fn query_mempool_spenders(
         &self,
         outpoints: &[OutPoint],
     ) -> Result<Vec<Option<Txid>>, RpcError> {
@@ -308,7 +310,7 @@ impl RpcClient {
             .map(|outpoint| json!({"txid": outpoint.txid, "vout": outpoint.vout}))
             .collect();
         let query_spenders =
-            |params| self.call_coalesced::<Vec<Entry>>("gettxspendingprevout", params);
+            |params| self.call_optional::<Vec<Entry>>("gettxspendingprevout", params);
         let entries = match query_spenders(json!([prevouts])).await {
             // The index is being built. Before Core 31 the option itself causes this error.
             Err(error) if error.get_code() == Some(error_code::MISCELLANEOUS) => {
@@ -331,7 +333,7 @@ impl RpcClient {
 
     /// Returns the mempool entry of `txid` (`getmempoolentry`).
     pub async fn get_mempool_entry(&self, txid: Txid) -> Result<MempoolEntry, RpcError> {
-        self.call_coalesced("getmempoolentry", json!([txid])).await
+        self.call_optional("getmempoolentry", json!([txid])).await
     }
 
     /// Returns the mempool or confirmed transaction `txid` (`getrawtransaction`).

@@ -2,12 +2,16 @@
 //! into the view, so a spent output never appears unspent.
 
 use bitcoin::{BlockHash, OutPoint, ScriptBuf};
+use futures::future::join_all;
 
 use crate::{
     SyncError,
     index::{BlockTransactions, Index, compute_txids},
     state::{Shared, State},
 };
+
+/// The view reads one block at a time, so a replay that reads more reaches it however fast blocks arrive.
+const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Replay {
@@ -61,7 +65,21 @@ impl Replay {
     }
 }
 
-pub(crate) async fn fetch_block(shared: &Shared, height: u32) -> Result<FetchedBlock, SyncError> {
+/// Reads the blocks from `first_height` on, and only that one if `is_retry`.
+pub(crate) async fn fetch_blocks(
+    shared: &Shared,
+    first_height: u32,
+    is_retry: bool,
+) -> Vec<Result<FetchedBlock, SyncError>> {
+    let last_height = match is_retry {
+        true => first_height,
+        false => shared.state.read().height.max(first_height),
+    };
+    let heights = (first_height..=last_height).take(MAX_CONCURRENT_BLOCK_COUNT);
+    join_all(heights.map(|height| fetch_block(shared, height))).await
+}
+
+async fn fetch_block(shared: &Shared, height: u32) -> Result<FetchedBlock, SyncError> {
     let prune_height = shared.state.read().prune_height;
     if height < prune_height {
         return Err(SyncError::Pruned {

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use crate::{
     SearchStage, SyncError,
-    replay::{Replay, fetch_block},
+    replay::{Replay, fetch_blocks},
     state::{Shared, State, compute_retry_delay, record_error},
 };
 
@@ -167,10 +167,12 @@ impl Worker<'_> {
 
     async fn run_first_job(&self) -> Result<(), SyncError> {
         while let Some(height) = self.select_next_height()? {
-            let block = fetch_block(self.shared, height).await?;
-            let mut window = self.get_window().lock();
-            window.jobs[0].replay.apply_block(&block, &[])?;
-            window.error = None;
+            let is_retry = self.get_window().lock().error.is_some();
+            for block in fetch_blocks(self.shared, height, is_retry).await {
+                let mut window = self.get_window().lock();
+                window.jobs[0].replay.apply_block(&block?, &[])?;
+                window.error = None;
+            }
             self.shared.announce_progress();
         }
         Ok(())

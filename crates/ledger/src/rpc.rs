@@ -16,7 +16,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{RpcConfig, http::HttpTransport};
+use crate::{RpcConfig, http::HttpTransport, mempool_index::MempoolIndex};
 
 const MAX_BATCH_CALL_COUNT: usize = 1000;
 const MAX_COALESCED_CALL_COUNT: usize = 32;
@@ -96,6 +96,7 @@ pub struct RpcClient {
     request_permits: Arc<Semaphore>,
     methods: Arc<Mutex<HashMap<String, Arc<MethodQueue>>>>,
     timeout: Duration,
+    pub(crate) mempool_index: Arc<MempoolIndex>,
 }
 
 /// The calls of one method. They share no request with those of another, which may hang.
@@ -103,6 +104,8 @@ pub struct RpcClient {
 struct MethodQueue {
     request_permits: Semaphore,
     queued_calls: Mutex<VecDeque<QueuedCall>>,
+    /// While a probe of this method is in flight, the number of calls that were skipped for it.
+    skipped_call_count: Mutex<Option<u64>>,
 }
 
 #[derive(Debug)]
@@ -154,6 +157,7 @@ impl RpcClient {
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
             methods: Arc::default(),
             timeout: REQUEST_TIMEOUT,
+            mempool_index: Arc::default(),
         }
     }
 
@@ -218,6 +222,41 @@ impl RpcClient {
             .into_result()
     }
 
+    /// Like [`Self::call_coalesced`], for a read that no claim may wait for. After a timeout, calls
+    /// of `method` fail at once, until a probe in the background gets a response.
+    pub(crate) async fn call_optional<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, RpcError> {
+        let queue = self.get_queue(method);
+        if let Some(call_count) = &mut *queue.skipped_call_count.lock() {
+            *call_count += 1;
+            return Err(RpcError::Unreachable(format!("{method} times out")));
+        }
+        let started_at = Instant::now();
+        let result = self.call_coalesced(method, params.clone()).await;
+        if has_timed_out(&result, started_at)
+            && queue.skipped_call_count.lock().replace(1).is_none()
+        {
+            tokio::spawn(self.clone().probe_method(method, params, queue));
+        }
+        result
+    }
+
+    /// Repeats a call while it times out, and while other calls are skipped for it.
+    async fn probe_method(self, method: &'static str, params: Value, queue: Arc<MethodQueue>) {
+        loop {
+            let started_at = Instant::now();
+            let result = self.call::<Value>(method, params.clone()).await;
+            let mut call_count = queue.skipped_call_count.lock();
+            if call_count.replace(0) == Some(0) || !has_timed_out(&result, started_at) {
+                *call_count = None;
+                return;
+            }
+        }
+    }
+
     /// Calls `method` once for each element of `params`, in batch requests, and returns the
     /// results in the same order. A request that fails is an error for each of its calls.
     pub async fn call_batch<T: DeserializeOwned>(
@@ -245,6 +284,7 @@ impl RpcClient {
             Arc::new(MethodQueue {
                 request_permits: Semaphore::new(MAX_METHOD_REQUEST_COUNT),
                 queued_calls: Mutex::default(),
+                skipped_call_count: Mutex::default(),
             })
         };
         let mut methods = self.methods.lock();
@@ -315,6 +355,10 @@ impl RpcClient {
             .map_err(|_| RpcError::Unreachable(format!("no response in {:?}", self.timeout)))??;
         serde_json::from_slice(&response).map_err(RpcError::from_malformed)
     }
+}
+
+fn has_timed_out<T>(result: &Result<T, RpcError>, started_at: Instant) -> bool {
+    matches!(result, Err(RpcError::Unreachable(_))) && started_at.elapsed() >= REQUEST_TIMEOUT
 }
 
 #[cfg(test)]

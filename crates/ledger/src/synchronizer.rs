@@ -21,6 +21,9 @@ const MAX_RETAINED_HASH_COUNT: usize = 288;
 const MAX_CATCH_UP_BLOCK_COUNT: u32 = 4096;
 /// The `CLIENT_VERSION` of Bitcoin Core 29.0, the first release with ephemeral dust.
 const MIN_VERSION: u32 = 290_000;
+/// The challenge of the default signet, from Bitcoin Core's `kernel/chainparams.cpp`.
+const DEFAULT_SIGNET_CHALLENGE: &str = "512103ad5e0edad18cb1f0fc0d28a3d4f1f3e445640337489abb10404f2d1e086be430\
+    210359ef5021964fe22d6f8e05b2463c9540ce96883fe3b278760f048f5189f2e6c452ae";
 
 /// Keeps the index at the server's tip until the future is dropped.
 pub(crate) async fn run(shared: &Shared) {
@@ -56,9 +59,8 @@ async fn synchronize_repeatedly(shared: &Shared) {
         {
             let mut state = shared.state.write();
             state.generation += u64::from(is_failing);
-            if let Some(SyncError::WrongNetwork { .. } | SyncError::WrongGenesisBlock { .. }) =
-                error
-            {
+            // Any other error proves that the server is unfit.
+            if !matches!(error, None | Some(SyncError::Rpc(_))) {
                 state.synced_at = None;
             }
             record_error(&mut state.tip_error, error, "ledger synchronization");
@@ -165,6 +167,11 @@ impl Synchronizer<'_> {
         if let Some(expected) = name.filter(|name| *name != tip.network) {
             let actual = tip.network.clone();
             return Err(SyncError::WrongNetwork { expected, actual });
+        }
+        if let Some(challenge) = &tip.signet_challenge
+            && challenge != DEFAULT_SIGNET_CHALLENGE
+        {
+            return Err(SyncError::CustomSignet(challenge.clone()));
         }
         // The index has only blocks that descend from the expected genesis block.
         if self.get_tip_hash() == Some(tip.hash) {

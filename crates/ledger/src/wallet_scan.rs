@@ -4,9 +4,12 @@
 
 use std::time::Duration;
 
+use bitcoin::OutPoint;
+
 use crate::{
     SyncError,
-    replay::{Replay, fetch_block},
+    index::WalletEntry,
+    replay::{Replay, fetch_blocks},
     rescan::WINDOW_BLOCK_COUNTS,
     state::{Shared, compute_retry_delay, record_error},
 };
@@ -98,6 +101,7 @@ async fn merge_at_tip(
     replay: &mut Replay,
     scan_height: Option<u32>,
 ) -> Result<(), SyncError> {
+    let first_height = replay.next_height;
     loop {
         {
             let mut state = shared.state.write();
@@ -110,7 +114,38 @@ async fn merge_at_tip(
                 return Ok(());
             }
         }
-        let block = fetch_block(shared, replay.next_height).await?;
-        replay.apply_block(&block, &shared.config.wallet_scripts)?;
+        let height = replay.next_height;
+        for block in fetch_blocks(shared, height, height == first_height).await {
+            replay.apply_block(&block?, &shared.config.wallet_scripts)?;
+        }
+    }
+}
+
+/// See [`crate::Follower::import_wallet_outputs`].
+pub(crate) async fn import_outputs(shared: &Shared, outpoints: &[OutPoint]) {
+    let mut outpoints = outpoints.to_vec();
+    outpoints.retain(|outpoint| !shared.state.read().index.wallet.contains_key(outpoint));
+    let answers = shared.rpc.query_unspent_outputs(&outpoints).await;
+    let mut state = shared.state.write();
+    let (height, output_count) = (state.height, state.index.wallet.len());
+    for (outpoint, answer) in outpoints.into_iter().zip(answers) {
+        // The index would miss a spend in a block that it has applied since the answer.
+        if let Ok(Some(unspent)) = answer
+            && state.get_tip_hash() == Some(unspent.tip_hash)
+            && let Some(script_index) = shared.config.find_script(&unspent.output.script_pubkey)
+        {
+            let entry = WalletEntry {
+                script_index,
+                value: unspent.output.value,
+                height: (height + 1).saturating_sub(unspent.depth),
+                spend_height: None,
+                is_coinbase: unspent.is_coinbase,
+            };
+            state.index.wallet.insert(outpoint, entry);
+        }
+    }
+    if state.index.wallet.len() > output_count {
+        state.index.update_balances(height);
+        shared.announce_change();
     }
 }

@@ -8,9 +8,10 @@ use lnquorum_protocol::spend::ClaimCosts;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::escalation::{Escalation, FeeAttempts};
+use crate::escalation::{Escalation, FeeAttempts, is_urgent};
 use crate::preemption::BumpRequests;
 use crate::preemption::priority::ClaimPriorities;
+use crate::relay::RelayHeights;
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
@@ -25,9 +26,12 @@ const DEVICE_ESTIMATE_DELAY: Duration = Duration::from_secs(5);
 pub(super) struct FeeEstimator {
     rpc: RpcClient,
     estimates: Mutex<HashMap<u32, (Instant, u32, FeeEstimate)>>,
+    /// The last feerate that the server has estimated for each target, with the height of the tip.
+    last_feerates: Mutex<HashMap<u32, (u32, FeeRate)>>,
     /// Since when the devices' feerate has been below this process's at every claim.
     diverged_at: Mutex<Option<Instant>>,
     pub attempts: FeeAttempts,
+    pub relay_heights: RelayHeights,
     pub bump_requests: BumpRequests,
     pub claim_priorities: ClaimPriorities,
 }
@@ -37,7 +41,9 @@ impl FeeEstimator {
         Self {
             rpc,
             estimates: Mutex::default(),
+            last_feerates: Mutex::default(),
             diverged_at: Mutex::default(),
+            relay_heights: RelayHeights::default(),
             attempts: FeeAttempts::default(),
             bump_requests: BumpRequests::default(),
             claim_priorities: ClaimPriorities::default(),
@@ -64,6 +70,21 @@ impl FeeEstimator {
         let remaining_blocks =
             deadline.map_or(u32::MAX, |deadline| deadline.saturating_sub(height));
         let target_blocks = 1 << (remaining_blocks / 2).clamp(1, MAX_TARGET_BLOCKS).ilog2();
+        let mut fees = self.read_estimate(height, target_blocks).await;
+        let mut last_feerates = self.last_feerates.lock();
+        if let Some(feerate) = fees.estimate {
+            last_feerates.insert(target_blocks, (height, feerate));
+        } else if let Some(&(last_height, feerate)) = last_feerates.get(&target_blocks)
+            && height <= last_height + 1
+            && !is_urgent(height, deadline)
+        {
+            // Otherwise one failed call would replace every pending claim at the fallback feerate.
+            fees.estimate = Some(feerate);
+        }
+        fees
+    }
+
+    async fn read_estimate(&self, height: u32, target_blocks: u32) -> FeeEstimate {
         let cached = self.estimates.lock().get(&target_blocks).copied();
         if let Some((estimated_at, estimate_height, estimate)) = cached
             && estimate_height == height
@@ -176,6 +197,14 @@ impl FeeTarget {
             preempted: None,
             fee_parent: None,
         })
+    }
+
+    /// Returns the target for a replacement of `original`, whatever that pays.
+    pub fn with_eviction(self, original: MempoolEntry) -> Self {
+        Self {
+            evicted: Some(original),
+            ..self
+        }
     }
 
     /// Returns the target for a child of the original, instead of a replacement.

@@ -116,7 +116,12 @@ impl Wallet {
             let funding = rpc.get_transaction(plan.txid).await?;
             plan.check_transaction(&funding)?;
             return match self.bump_funding(plan, slot, &funding, true).await {
-                Ok(_) => Ok(()),
+                Ok(true) => Ok(()),
+                Ok(false) => {
+                    // bitcoind announces it again, because miners may have lost it.
+                    drop(rpc.send_transaction(&funding).await);
+                    Ok(())
+                }
                 // No failure of the child is final: the funding can confirm, or just has.
                 Err(error) => Err(OnChainError::Unavailable(format!(
                     "the ledger has accepted funding {}, but its fee bump failed: {error}",

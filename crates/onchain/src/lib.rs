@@ -16,6 +16,7 @@ mod close_requests;
 mod closing;
 mod coins;
 mod commitment;
+mod conflicts;
 mod deadlines;
 mod escalation;
 mod fee_lock;
@@ -30,6 +31,8 @@ mod preemption;
 mod preimages;
 mod query;
 mod record;
+mod relay;
+mod reserve_import;
 mod resolver;
 mod routes;
 mod scheduler;
@@ -44,6 +47,7 @@ mod withdrawal;
 use std::sync::Arc;
 
 use bitcoin::Txid;
+use futures::future::join;
 use lnquorum_client::{Client, RecordedPreimages};
 use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
@@ -241,7 +245,12 @@ impl OnChain {
     ) -> (Self, mpsc::Receiver<OnChainEvent>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let scheduler = Arc::new(Scheduler::new(backend, follower, config, events));
-        let task = AbortOnDropHandle::new(tokio::spawn(scheduler.clone().run()));
+        let task = AbortOnDropHandle::new(tokio::spawn({
+            let scheduler = scheduler.clone();
+            async move {
+                join(scheduler.clone().run(), scheduler.import_reserve_outputs()).await;
+            }
+        }));
         (
             Self {
                 scheduler,
@@ -289,6 +298,14 @@ impl OnChain {
     /// the funding output once the mempool has one. After an error the resolver keeps trying.
     /// Concurrent closes are served in order of their HTLC deadlines.
     pub async fn force_close(&self, slot: Slot) -> Result<Txid, OnChainError> {
+        match self.run_close_pass(slot).await {
+            // Another process may have broadcast first, which only the next pass sees.
+            Err(OnChainError::Ledger(_)) => self.run_close_pass(slot).await,
+            result => result,
+        }
+    }
+
+    async fn run_close_pass(&self, slot: Slot) -> Result<Txid, OnChainError> {
         let reply = self.scheduler.request_close(slot)?;
         reply
             .await

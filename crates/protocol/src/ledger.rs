@@ -25,6 +25,9 @@ pub struct ConfirmedSpend {
     pub depth: u32,
 }
 
+/// The most outputs in a `Response::ReserveOutputs`.
+pub const MAX_LISTED_OUTPUT_COUNT: usize = 1000;
+
 /// A process's own view of the best chain. Calls never block on I/O.
 ///
 /// A view covers the watched funding outpoints, the outputs of the transactions that spend them,
@@ -72,6 +75,11 @@ pub trait LedgerView: Send + Sync {
     /// Returns false while [`Self::get_balance_sat`] is only a lower bound.
     fn is_balance_known(&self) -> bool {
         true
+    }
+
+    /// Returns the largest outputs that [`Self::get_balance_sat`] counts, at most [`MAX_LISTED_OUTPUT_COUNT`].
+    fn list_largest_outputs(&self, _script: &Script) -> Vec<crate::spend::WalletInput> {
+        Vec::new()
     }
 
     /// Returns the total of the confirmed, unspent outputs that pay `script`, or 0 if the view does

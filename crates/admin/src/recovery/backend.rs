@@ -71,6 +71,13 @@ impl Backend for RecoveryBackend {
         })
     }
 
+    async fn list_reserve_outputs(
+        &self,
+        voter: VoterIndex,
+    ) -> Vec<lnquorum_protocol::spend::WalletInput> {
+        self.client.list_reserve_outputs(voter).await
+    }
+
     async fn request_history(
         &self,
         voter: VoterIndex,

@@ -50,6 +50,8 @@ pub(super) struct Rejections {
     pub feerate_per_kw: Option<u32>,
     /// Updates that rest on ledger evidence, or that were rejected, are left out until this time.
     pub deferred_until: Option<Instant>,
+    /// Cleanup that rests on ledger evidence is left out until this time.
+    pub cleanup_deferred_until: Option<Instant>,
 }
 
 impl Plan {
@@ -131,7 +133,8 @@ impl Rejections {
                     .for_each(|queued| queued.offer.payload = None);
             }
             Item::Fee(feerate_per_kw) => self.feerate_per_kw = Some(*feerate_per_kw),
-            Item::Offer(_) | Item::Cancel(_) | Item::Resolve { .. } | Item::Cleanup(_) => {
+            Item::Cleanup(_) => self.cleanup_deferred_until = Some(retry_at),
+            Item::Offer(_) | Item::Cancel(_) | Item::Resolve { .. } => {
                 self.deferred_until = Some(retry_at);
             }
         }

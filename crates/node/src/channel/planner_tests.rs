@@ -458,13 +458,23 @@ fn deferral_delays_the_failure_of_a_forward_but_no_fulfillment() {
         fixture.add_incoming_htlc(id, Stage::Committed, Some(build_offer(id, 1000).route));
         fixture.resolutions.insert(id, resolution);
     }
-    fixture.reject_item(Item::Cleanup(Operation::ForgetRelease(3)));
+    fixture.reject_item(Item::Cancel(build_offer(3, 1000)));
     assert_eq!(fixture.plan_step(), ["sign(fulfill 1)"]);
     fixture.now += TIMEOUT;
     assert_eq!(
         fixture.plan_step(),
         ["unroute 0", "sign(fail 0, fulfill 1)"]
     );
+}
+
+/// The preimage of an abandoned output is never forgotten, so that cleanup is rejected without end.
+#[test]
+fn rejected_cleanup_delays_no_failure_of_a_forward() {
+    let mut fixture = Fixture::new();
+    fixture.add_incoming_htlc(0, Stage::Committed, Some(build_offer(0, 1000).route));
+    (fixture.resolutions).insert(0, Resolution::Fail(Evidence::Certified));
+    fixture.reject_item(Item::Cleanup(Operation::ForgetRelease(3)));
+    assert_eq!(fixture.plan_step(), ["unroute 0", "sign(fail 0)"]);
 }
 
 #[test]

@@ -140,7 +140,11 @@ impl ChannelTask {
         Ok(planner.finish_plan(
             is_deferred,
             || self.build_probe(),
-            || self.list_cleanup_operations(!is_deferred),
+            || {
+                self.list_cleanup_operations(
+                    !is_deferred && self.rejections.cleanup_deferred_until <= Some(now),
+                )
+            },
         ))
     }
 

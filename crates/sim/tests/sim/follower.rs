@@ -103,16 +103,7 @@ impl TestLedger {
     }
 
     fn confirm_spend_to(&self, outpoint: OutPoint, output: TxOut) -> Transaction {
-        let spend = Transaction {
-            version: transaction::Version::TWO,
-            lock_time: absolute::LockTime::ZERO,
-            input: vec![TxIn {
-                previous_output: outpoint,
-                witness: Witness::from_slice(&[OP_TRUE]),
-                ..TxIn::default()
-            }],
-            output: vec![output],
-        };
+        let spend = build_spend(outpoint, output);
         self.ledger
             .mine_transactions(std::slice::from_ref(&spend))
             .unwrap();
@@ -129,6 +120,19 @@ impl TestLedger {
 
     fn take_block_read_count(&self) -> u32 {
         self.block_read_count.swap(0, Ordering::Relaxed)
+    }
+}
+
+fn build_spend(outpoint: OutPoint, output: TxOut) -> Transaction {
+    Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn {
+            previous_output: outpoint,
+            witness: Witness::from_slice(&[OP_TRUE]),
+            ..TxIn::default()
+        }],
+        output: vec![output],
     }
 }
 
@@ -211,10 +215,11 @@ async fn completed_transaction_index_ends_the_search_for_an_unconfirmed_outpoint
         follower.get_search_stage(&outpoint),
         Some(SearchStage::Absent)
     );
+    test.take_block_read_count();
     test.ledger.set_behavior(Behavior::default());
     wait_until_synced(&follower).await;
     sleep(SETTLING_TIME).await;
-    assert!(test.take_block_read_count() < 1000);
+    assert!(test.take_block_read_count() < 500);
     assert!(follower.is_history_known(&outpoint));
 }
 
@@ -493,4 +498,160 @@ async fn spent_outpoint_is_known_spent_before_its_spend_is_found() {
     assert_eq!(follower.get_spend(&outpoint), None);
     assert!(follower.is_known_spent(&outpoint));
     assert_eq!(follower.list_spend_searches(), [outpoint]);
+}
+
+/// Sequential reads take 20 ms a block, so they never reach a tip that advances every 19 ms.
+#[tokio::test(start_paused = true)]
+async fn searches_end_while_blocks_arrive_faster_than_sequential_reads() {
+    let test = TestLedger::create();
+    let wallet_outpoint = test.confirm_output();
+    let (outpoint, spend) = test.confirm_old_spend(200);
+    let config = FollowerConfig {
+        wallet_scripts: vec![build_output().script_pubkey],
+        ..FollowerConfig::default()
+    };
+    let follower = test.start_follower(config, &[outpoint]);
+    for _ in 0..4_000 {
+        test.ledger.mine(1);
+        sleep(Duration::from_millis(19)).await;
+    }
+    assert_spend(&follower, outpoint, &spend);
+    assert!(follower.get_unspent_output(&wallet_outpoint).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_is_stale_at_once_if_the_ledger_restarts_outdated() {
+    let initial_download = Behavior {
+        is_initial_download: true,
+        ..Behavior::default()
+    };
+    let old_version = Behavior {
+        version: Some(280_000),
+        ..Behavior::default()
+    };
+    for behavior in [initial_download, old_version] {
+        let test = TestLedger::create();
+        let follower = test.start_follower(FollowerConfig::default(), &[]);
+        wait_until_synced(&follower).await;
+        let restart = Behavior::default().with_error("getblockchaininfo", -28, "Loading");
+        test.ledger.set_behavior(restart);
+        sleep(Duration::from_secs(3)).await;
+        assert!(follower.get_height().is_some());
+        test.ledger.set_behavior(behavior);
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(follower.get_height(), None);
+        test.ledger.set_behavior(Behavior::default());
+        wait_until_synced(&follower).await;
+    }
+}
+
+/// The simulated genesis block is regtest's, so the default signet passes only the challenge's check.
+#[tokio::test(start_paused = true)]
+async fn ledger_on_a_custom_signet_is_refused() {
+    let default_challenge = "512103ad5e0edad18cb1f0fc0d28a3d4f1f3e445640337489abb10404f2d1e086be430\
+        210359ef5021964fe22d6f8e05b2463c9540ce96883fe3b278760f048f5189f2e6c452ae";
+    for (challenge, expected) in [
+        ("51", "custom signet"),
+        (default_challenge, "genesis block"),
+    ] {
+        let test = TestLedger::create();
+        test.ledger.set_behavior(Behavior {
+            chain: Some("signet".into()),
+            signet_challenge: Some(challenge.into()),
+            ..Behavior::default()
+        });
+        let config = FollowerConfig {
+            chain_hash: Some(ChainHash::SIGNET.to_bytes()),
+            ..FollowerConfig::default()
+        };
+        let follower = test.start_follower(config, &[]);
+        let error = follower.wait_for_progress(|_| true).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn mempool_spenders_are_found_while_their_call_fails() {
+    let test = TestLedger::create();
+    let outpoints = [test.confirm_output(), test.confirm_output()];
+    let behavior = Behavior::default().with_error("gettxspendingprevout", -32603, "Internal error");
+    test.ledger.set_behavior(behavior.clone());
+    let rpc = RpcClient::with_transport(test.clone());
+    let broadcast_spend = async |value_sat| {
+        let value = Amount::from_sat(value_sat);
+        let spend = build_spend(
+            outpoints[1],
+            TxOut {
+                value,
+                ..build_output()
+            },
+        );
+        rpc.send_transaction(&spend).await.unwrap();
+        spend.compute_txid()
+    };
+    for value_sat in [99_000, 98_000] {
+        let txid = broadcast_spend(value_sat).await;
+        let spenders = rpc.get_mempool_spenders(&outpoints).await.unwrap();
+        assert_eq!(spenders, [None, Some(txid)]);
+    }
+
+    // An unreadable transaction may spend either outpoint.
+    broadcast_spend(97_000).await;
+    let unreadable = behavior
+        .clone()
+        .with_error("getrawtransaction", -32603, "Internal error");
+    test.ledger.set_behavior(unreadable);
+    assert!(rpc.get_mempool_spenders(&outpoints).await.is_err());
+    test.ledger.set_behavior(behavior);
+    test.ledger.mine(1);
+    assert_eq!(
+        rpc.get_mempool_spenders(&outpoints).await.unwrap(),
+        [None, None]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_mempool_and_fee_calls_delay_only_their_first_caller() {
+    let test = TestLedger::create();
+    let outpoint = test.confirm_output();
+    let methods = [
+        "estimatesmartfee",
+        "getmempoolinfo",
+        "getmempoolentry",
+        "gettxspendingprevout",
+    ];
+    let add_delay = |behavior: Behavior, method| behavior.with_delay(method, 3_000_000);
+    (test.ledger).set_behavior(methods.into_iter().fold(Behavior::default(), add_delay));
+    let (rpc, outpoints) = (RpcClient::with_transport(test.clone()), [outpoint]);
+    let read_estimate = async || {
+        let (fees, ..) = tokio::join!(
+            rpc.get_fee_estimate(1),
+            rpc.get_mempool_entry(outpoint.txid),
+            rpc.get_mempool_spenders(&outpoints),
+        );
+        fees.ok()?.estimate
+    };
+    assert_eq!(read_estimate().await, None);
+    for _ in 0..10 {
+        let estimate = timeout(Duration::from_secs(1), read_estimate()).await;
+        assert_eq!(estimate, Ok(None));
+        sleep(Duration::from_secs(10)).await;
+    }
+    test.ledger.set_behavior(Behavior::default());
+    sleep(Duration::from_secs(31)).await;
+    assert!(read_estimate().await.is_some());
+}
+
+/// A peer names a foreign output, which was spent long ago, as its channel's funding.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "block reads for a foreign outpoint")]
+async fn foreign_funding_outpoint_causes_no_long_search() {
+    let test = TestLedger::create();
+    let (outpoint, _) = test.confirm_old_spend(3_000);
+    wait_until_synced(&test.start_follower(FollowerConfig::default(), &[outpoint])).await;
+    let read_count = test.take_block_read_count();
+    assert!(
+        read_count < 1_000,
+        "{read_count} block reads for a foreign outpoint"
+    );
 }

@@ -53,6 +53,8 @@ pub enum PrivateBroadcast {
 pub struct Behavior {
     /// The error with which each of these methods fails.
     pub errors: BTreeMap<String, CallError>,
+    /// Each of these methods takes effect, but its result is lost.
+    pub lost_results: Vec<String>,
     /// The latency of one call of each of these methods.
     pub delays_ms: BTreeMap<String, u64>,
     /// The `chain` field of `getblockchaininfo`; `None` is `regtest`.
@@ -80,6 +82,16 @@ pub struct Behavior {
 }
 
 impl Behavior {
+    /// Returns a ledger that mines `sat_per_vb` and estimates it for every target, so that a
+    /// transaction without a near deadline confirms in the next block too.
+    pub fn from_flat_feerate(sat_per_vb: u32) -> Self {
+        Self {
+            mining_sat_per_vb: sat_per_vb.into(),
+            estimate_sat_per_vb: Some(sat_per_vb),
+            ..Self::default()
+        }
+    }
+
     /// Makes every call of `method` fail with `code` and `message`.
     pub fn with_error(mut self, method: &str, code: i64, message: &str) -> Self {
         self.errors

@@ -51,6 +51,9 @@ impl Request {
     pub fn run_calls(self, ledger: &Ledger) -> Vec<u8> {
         let run_call = |call: Call| match methods::dispatch_call(ledger, &call.method, &call.params)
         {
+            Ok(_) if ledger.get_behavior().lost_results.contains(&call.method) => {
+                json!({"id": call.id})
+            }
             Ok(result) => json!({"id": call.id, "result": result, "error": null}),
             Err(error) => json!({"id": call.id, "result": null, "error": error}),
         };

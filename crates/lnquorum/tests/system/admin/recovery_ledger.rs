@@ -1,6 +1,6 @@
 //! Recovery with old channels, misfunded channels and a ledger that is slow or incomplete.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_channel::wire::ChannelId;
@@ -107,16 +107,12 @@ impl LedgerRecovery {
         description: &str,
         mut check: impl FnMut(&mut Self) -> Option<T>,
     ) -> T {
-        // On a busy machine, a search of `OLD_CLOSE_DEPTH` blocks takes longer than `TIMEOUT`.
-        let deadline = Instant::now() + 5 * TIMEOUT;
-        while Instant::now() < deadline {
+        wait_until(description, async || {
             self.fixture.ledger.mine(4).await.unwrap();
             tokio::time::sleep(Duration::from_millis(100)).await;
-            if let Some(value) = check(self) {
-                return value;
-            }
-        }
-        panic!("timed out waiting for {description}");
+            check(self)
+        })
+        .await
     }
 
     /// Mines until the sweep has ended, and tells whether it succeeded.

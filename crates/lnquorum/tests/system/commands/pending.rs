@@ -14,6 +14,7 @@ async fn force_close_without_a_ledger_is_pending_and_then_happens() {
         "sendrawtransaction",
         "submitpackage",
         "gettxspendingprevout",
+        "getrawmempool",
     ]
     .into_iter()
     .fold(Behavior::default(), |behavior, method| {

@@ -187,6 +187,7 @@ async fn broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it() {
     wallet.approve_withdrawal("amount", "--amount-sat 1000");
     wallet.run_withdrawal("amount").await.assert_status(0, "");
     let behavior = Behavior::default().with_error("gettxspendingprevout", -32603, "injected");
+    let behavior = behavior.with_error("getrawmempool", -32603, "injected");
     (wallet.fixture.ledger.set_behavior(&behavior).await).unwrap();
     (wallet.run_withdrawal("amount").await).assert_status(PENDING_STATUS, "injected");
 }

@@ -155,6 +155,7 @@ async fn gateway_raises_the_fee_of_a_funding_transaction_until_it_confirms() {
     assert!(!broadcast_funding().await.is_confirmed);
     let behavior = Behavior {
         mining_sat_per_vb: 20,
+        estimate_sat_per_vb: Some(20),
         ..Behavior::default()
     };
     fixture.ledger.set_behavior(&behavior).await.unwrap();

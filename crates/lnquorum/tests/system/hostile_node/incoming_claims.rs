@@ -4,8 +4,11 @@ use bitcoin::OutPoint;
 use lnquorum_protocol::{HtlcPreimage, Request, Response};
 use lnquorum_testkit::script::{build_add, build_preimage};
 
-use super::testbed::{AMOUNT_SAT, HONEST_VOTERS, INCOMING_EXPIRY, Testbed};
+use super::testbed::{
+    AMOUNT_SAT, HONEST_VOTERS, INCOMING_EXPIRY, Testbed, build_forward, build_route,
+};
 use crate::command::wait_until;
+use crate::onchain::ledger_account::find_output;
 
 fn build_record(htlc_id: u64) -> HtlcPreimage {
     HtlcPreimage {
@@ -52,4 +55,25 @@ fn watchtower_gives_the_voters_a_preimage_that_a_close_reveals() {
             matches!(response, Some(Response::Preimages(reports)) if reports[0].preimages.contains_key(&build_record(0)))
         })
     });
+}
+
+/// The node has not noticed that the incoming channel is closing.
+#[test]
+fn forward_that_is_signed_after_the_incoming_channels_close_is_claimed() {
+    let testbed = &mut Testbed::start();
+    testbed.open_channels(2).unwrap();
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    testbed.route_htlc(build_route(2)).unwrap();
+    testbed.node.force_close(1).unwrap();
+    testbed.wait_for_watchtower_pass();
+    let closing = testbed.get_spend(testbed.get_funding_outpoint(1)).unwrap();
+    testbed
+        .send_update(2, build_forward(0, build_route(2)))
+        .unwrap();
+    testbed.fulfill_forward().unwrap();
+    testbed.mine(1);
+    testbed.wait_for_watchtower_pass();
+    testbed.mine(1);
+    let claim = testbed.get_spend(find_output(&closing, AMOUNT_SAT));
+    assert!(claim.unwrap().height.is_some());
 }

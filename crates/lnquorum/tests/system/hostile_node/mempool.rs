@@ -46,6 +46,12 @@ impl Testbed {
         (self.runtime.block_on(self.ledger.set_behavior(&behavior))).unwrap();
     }
 
+    /// Like [`Self::set_feerate`], with the same estimate for every target.
+    pub fn set_flat_feerate(&self, sat_per_vb: u32) {
+        let behavior = Behavior::from_flat_feerate(sat_per_vb);
+        (self.runtime.block_on(self.ledger.set_behavior(&behavior))).unwrap();
+    }
+
     /// Returns the confirmed balances of the wallet and the fee reserve.
     pub fn get_balances_sat(&self) -> [u64; 2] {
         Account::ALL.map(|account| {

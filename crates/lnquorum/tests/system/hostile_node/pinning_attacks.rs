@@ -23,7 +23,7 @@ const BREACHED_CHANNEL_SAT: u64 = 1_200_000;
 
 /// Starts the watchtower on a ledger that mines 10 sat/vB.
 fn start_watchtower(testbed: &mut Testbed) {
-    testbed.set_feerate(10);
+    testbed.set_flat_feerate(10);
     testbed.cluster.start(Process::Watchtower).unwrap();
 }
 

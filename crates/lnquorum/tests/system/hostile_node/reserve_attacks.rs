@@ -4,6 +4,7 @@ use bitcoin::FeeRate;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
 use lnquorum_protocol::{Act, Rule, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::script::{ChannelOptions, ScriptError};
 
@@ -111,6 +112,52 @@ fn the_node_spends_the_reserve_only_with_an_approval_of_that_output() {
 /// Each anchor spend costs about 20,000 sat, so the limit admits one, also across restarts.
 #[test]
 fn closes_without_a_deadline_stop_at_the_daily_limit_and_a_forward_is_still_claimed() {
+    check_claim_at_daily_limit(
+        |testbed| testbed.set_flat_feerate(50),
+        &[1, 2, 3, 87, 88, 89],
+    );
+}
+
+/// The slow close holds the reserve's only output until its estimate has caught up, at offset 87.
+#[test]
+fn slow_close_without_a_deadline_delays_a_forwards_claim_by_one_block() {
+    check_claim_at_daily_limit(|testbed| testbed.set_feerate(50), &[87, 88, 89, 90]);
+}
+
+#[test]
+fn broadcast_whose_result_is_lost_counts_toward_the_daily_limit() {
+    let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 30_000);
+    for slot in [3, 4] {
+        testbed
+            .open_channel(slot, ChannelOptions::default())
+            .unwrap();
+        testbed.node.force_close(slot).unwrap();
+    }
+    let behavior = Behavior {
+        lost_results: vec!["submitpackage".into(), "sendrawtransaction".into()],
+        ..Behavior::from_flat_feerate(50)
+    };
+    (testbed
+        .runtime
+        .block_on(testbed.ledger.set_behavior(&behavior)))
+    .unwrap();
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    for _ in 0..2 {
+        testbed.wait_for_watchtower_pass();
+        testbed.mine(1);
+    }
+    let [first, second] = [3, 4].map(|slot| {
+        testbed
+            .get_spend(testbed.get_funding_outpoint(slot))
+            .unwrap()
+    });
+    assert_ne!(first.height.is_some(), second.height.is_some());
+}
+
+/// Mines to each of `height_offsets`, which count from 100 blocks before the forward's expiry.
+fn check_claim_at_daily_limit(raise_feerate: fn(&Testbed), height_offsets: &[u32]) {
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
     testbed.start_forward().unwrap();
@@ -122,10 +169,13 @@ fn closes_without_a_deadline_stop_at_the_daily_limit_and_a_forward_is_still_clai
             .unwrap();
         testbed.node.force_close(slot).unwrap();
     }
-    testbed.set_feerate(50);
+    raise_feerate(testbed);
     testbed.mine_to_height(INCOMING_EXPIRY - 100);
     testbed.cluster.start(Process::Watchtower).unwrap();
-    for height in [1, 2, 3, 87, 88, 89].map(|offset| INCOMING_EXPIRY - 100 + offset) {
+    for height in height_offsets
+        .iter()
+        .map(|offset| INCOMING_EXPIRY - 100 + offset)
+    {
         testbed.wait_for_watchtower_pass();
         testbed.cluster.restart(Process::Watchtower).unwrap();
         testbed.mine_to_height(height);

@@ -161,6 +161,7 @@ fn spent_share_backs_no_new_allowance_after_a_release() {
 fn fee_without_a_share_backs_no_allowance_after_the_watchtower_loses_its_disk() {
     let testbed = &mut start_without_htlcs();
     open_channels(testbed, [5]);
+    testbed.set_flat_feerate(100);
     let mut locked_sat = Vec::new();
     for slot in [2, 5] {
         testbed.cluster.wipe(Process::Watchtower).unwrap();
@@ -322,11 +323,12 @@ fn forward_in_a_window_of_format_4_keeps_its_share_after_a_confirmation() {
 #[test]
 fn lock_keeps_one_version_of_a_replaced_fee() {
     let testbed = &mut start_without_htlcs();
+    testbed.set_flat_feerate(100);
     testbed.node.force_close(2).unwrap();
     assert!(is_close_paid(testbed, 2));
     let first_fee_sat = testbed.node.read_max_locked_sat();
     for sat_per_vb in [120, 150, 200] {
-        testbed.set_feerate(sat_per_vb);
+        testbed.set_flat_feerate(sat_per_vb);
         testbed.mine(1);
         testbed.wait_for_watchtower_pass();
     }
@@ -350,6 +352,7 @@ fn lock_keeps_one_version_of_a_replaced_fee() {
 #[test]
 fn lock_of_a_stopped_watchtower_ends_once_its_fee_is_at_depth() {
     let testbed = &mut start_without_htlcs();
+    testbed.set_flat_feerate(100);
     testbed.node.force_close(2).unwrap();
     assert!(is_close_paid(testbed, 2));
     testbed.cluster.kill(Process::Watchtower);

@@ -219,8 +219,6 @@ async fn transact_on_chain(fixture: &mut Fixture) {
     fixture.cluster.kill(Process::Node);
     fixture.ledger.mine(6).await.unwrap();
     fixture.start_node().await;
-    // The search for the close ends at the tip, which the loop below moves faster than it reads.
-    (fixture.wait_for_summary(fixture.outgoing, |summary| summary.resolution.is_some())).await;
     wait_until("the sweep", async || {
         fixture.ledger.mine(3).await.unwrap();
         let summary = fixture.control.show_channel(fixture.outgoing).await.ok()?;

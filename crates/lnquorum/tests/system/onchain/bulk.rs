@@ -102,6 +102,8 @@ async fn count_closed_channels(fixture: &Fixture, outpoints: &[OutPoint]) -> usi
 #[tokio::test(flavor = "multi_thread")]
 async fn the_watchtower_splits_the_reserve_for_the_closes_that_wait() {
     let (fixture, ids, outpoints) = open_channels(40, 10_000_000).await;
+    let behavior = Behavior::from_flat_feerate(SPIKE_SAT_PER_VB as u32);
+    fixture.ledger.set_behavior(&behavior).await.unwrap();
     for id in ids {
         // The request stays pending until the watchtower pays.
         let _ = fixture.control.close_channel(id, true).await;

@@ -1,6 +1,6 @@
 //! A ledger that fails some calls, or is the wrong one.
 
-use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash};
+use bitcoin::{OutPoint, Txid, hashes::Hash};
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_testkit::cluster::{LocalCluster, Process};
 use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
@@ -47,9 +47,6 @@ async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior
         scenario.cluster.start(voter).unwrap();
     }
     scenario.cluster.start(resolver).unwrap();
-    if behavior.errors.contains_key("gettxspendingprevout") {
-        confirm_first_claim(&scenario, &breach).await;
-    }
     wait_for_penalties(&scenario, &breach).await;
     wait_for_healthy_count(&scenario.cluster, 7).await;
 
@@ -63,21 +60,6 @@ async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior
         true => scenario.check_balance_and_fees(balance_sat, 25_000).await,
         false => scenario.check_final_balance(balance_sat).await,
     }
-}
-
-/// Without the mempool's spenders, a claim that conflicts with an earlier one waits for one block.
-async fn confirm_first_claim(scenario: &Scenario, breach: &Transaction) {
-    wait_until("a first claim", async || {
-        for vout in 1..breach.output.len() as u32 {
-            let outpoint = OutPoint::new(breach.compute_txid(), vout);
-            if scenario.get_spend(outpoint).await.is_some() {
-                return Some(());
-            }
-        }
-        None
-    })
-    .await;
-    scenario.mine(1).await;
 }
 
 async fn run_status(cluster: &LocalCluster, arguments: &str) -> String {
@@ -145,6 +127,7 @@ async fn failed_calls_block_no_penalty() {
         "getblockheader",
         "getmempoolentry",
         "getmempoolinfo",
+        "getrawmempool",
         "getrawtransaction",
         "gettxout",
         "gettxspendingprevout",

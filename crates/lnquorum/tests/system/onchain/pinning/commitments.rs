@@ -124,12 +124,12 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
     testbed
         .attach_descendants(testbed.outgoing, &commitment, MAX_DESCENDANT_COUNT)
         .await;
-    testbed.set_feerate(10).await;
+    testbed.set_flat_feerate(10).await;
     // The anchor spend can precede this block, and must stay unconfirmed.
     testbed.fixture.ledger.mine_transactions(&[]).await.unwrap();
     let anchors = list_outputs(&commitment, ANCHOR_SAT);
     let first = testbed.wait_for_claim(&anchors, None).await;
-    testbed.set_feerate(20).await;
+    testbed.set_flat_feerate(20).await;
     let height = testbed.mine(1).await;
     testbed.wait_for_claim(&anchors, Some(first.txid)).await;
     testbed.confirm_claim(&anchors, height + 1).await;
@@ -203,7 +203,7 @@ async fn pin_commitment_without_anchor(
         .fulfill_forwards(&[testbed.start_forward().await])
         .await;
     testbed.fixture.wait_until_both_idle(0).await;
-    testbed.set_feerate(20).await;
+    testbed.set_flat_feerate(20).await;
     let commitment = testbed
         .broadcast_as_peer(testbed.incoming, CommitmentChoice::Saved)
         .await;

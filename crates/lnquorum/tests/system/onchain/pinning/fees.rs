@@ -78,6 +78,7 @@ async fn the_feerate_rises_while_mempool_reads_fail() {
             ..Behavior::default()
         };
         let behavior = behavior.with_error(method, -32603, "Internal error");
+        let behavior = behavior.with_error("getrawmempool", -32603, "Internal error");
         claim_incoming_htlc(behavior, Process::Node).await;
     }
 }
@@ -95,7 +96,7 @@ async fn small_htlcs_do_not_lower_the_feerate_of_a_large_one() {
         testbed.misbehave(testbed.incoming, misbehavior).await;
     }
     testbed.fulfill_forwards(&forwards).await;
-    testbed.set_feerate(30).await;
+    testbed.set_flat_feerate(30).await;
     let commitment = testbed
         .broadcast_as_peer(testbed.incoming, CommitmentChoice::Saved)
         .await;
@@ -128,12 +129,12 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
     let mut htlcs =
         Vec::from_iter((2_400..2_403).map(|value_sat| find_output(&commitment, value_sat)));
     testbed.mine(1).await;
-    testbed.set_feerate(2).await;
+    testbed.set_flat_feerate(2).await;
     testbed.mine_to_height(expiry).await;
     testbed.wait_for_claim(&htlcs, None).await;
     testbed.wait_for_watchtower_pass().await;
     assert_eq!(count_spends(&testbed, &htlcs).await, 1);
-    testbed.set_feerate(4).await;
+    testbed.set_flat_feerate(4).await;
     wait_until("three confirmed timeouts", async || {
         let spends = testbed.fixture.ledger.get_spends(&htlcs).await.unwrap();
         let spend = spends

@@ -11,7 +11,7 @@ use crate::node::fixture::PUSH_SAT;
 /// Confirms `commitment`, and has the recipient claim the forward at a feerate that is not mined.
 async fn pin_preimage(testbed: &Testbed, commitment: &TransactionReport) -> TransactionReport {
     testbed.mine(1).await;
-    testbed.set_feerate(10).await;
+    testbed.set_flat_feerate(10).await;
     testbed
         .spend_as_peer(
             testbed.outgoing,

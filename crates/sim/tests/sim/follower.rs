@@ -335,6 +335,17 @@ async fn coinbase_output_is_hidden_until_it_is_mature() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_stores_of_a_new_index_all_succeed() {
+    for _ in 0..8 {
+        let (test, directory) = (TestLedger::create(), tempfile::tempdir().unwrap());
+        let config = build_stored_config(&directory.path().join("data"));
+        let follower = test.start_follower(config, &[]);
+        let stores = (0..8).map(|_| follower.store_index());
+        futures::future::try_join_all(stores).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restart_resumes_a_rescan_and_repeats_no_finished_one() {
     let (test, directory) = (TestLedger::create(), tempfile::tempdir().unwrap());
     let (outpoint, spend) = test.confirm_old_spend(3000);

@@ -165,9 +165,10 @@ async fn watchtower_without_an_index_claims_a_forward_while_the_wallet_scan_fail
     testbed.fixture.cluster.start(Process::Watchtower).unwrap();
     let commitment = testbed.wait_for_spend(testbed.incoming.funding).await;
     testbed.mine(1).await;
-    let htlc = find_output(&commitment, INCOMING_SAT);
+    // The peer's balance has the same value.
+    let outputs = list_outputs(&commitment, INCOMING_SAT);
     testbed
-        .confirm_claim(&[htlc], forward.incoming_expiry)
+        .confirm_claim(&outputs, forward.incoming_expiry)
         .await;
     testbed
         .check_final_balance(SETTLED_BALANCE_SAT, 10_000)

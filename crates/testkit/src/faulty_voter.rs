@@ -25,6 +25,8 @@ const BEHAVIOR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub enum LieBehavior {
     /// Reports validly signed but wrong term points.
     WrongPoint,
+    /// Reports a validly signed but wrong term point for its first group only.
+    WrongFirstPoint,
     /// Releases wrong terms of revocation secrets.
     WrongShare,
     /// Returns wrong signature shares.
@@ -219,6 +221,12 @@ impl Interceptor for FaultyVoter {
                     .filter(|_| behavior == WrongPoint || rand::random())
                 {
                     attested.statement.points.0.fill(draw_point());
+                    attested.vote = sign_statement(voter, &attested.statement);
+                }
+            }
+            (WrongFirstPoint, Response::TermPoints(statements), _) => {
+                for attested in statements {
+                    attested.statement.points.0[0] = draw_point();
                     attested.vote = sign_statement(voter, &attested.statement);
                 }
             }

@@ -117,7 +117,9 @@ pub fn select_colluders(workload: &Workload) -> Colluders {
             matches!(
                 fault.kind,
                 FaultKind::Lie {
-                    behavior: LieBehavior::WrongPoint | LieBehavior::Equivocate,
+                    behavior: LieBehavior::WrongPoint
+                        | LieBehavior::WrongFirstPoint
+                        | LieBehavior::Equivocate,
                     ..
                 }
             )

@@ -1,5 +1,6 @@
 //! Fetching a batch of weighted terms, in one round with at least K devices.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -152,10 +153,11 @@ impl Client {
                     .for_each(|device| exchange.send(device));
             }
             // Any K devices cover every group.
-            let is_covered = collector.reports.len() >= signer_count;
+            let is_covered =
+                collector.reports.len() >= signer_count && self.has_agreeing_reporters(&collector);
             if !is_covered && Instant::now() >= deadline {
                 return Err(ClientError::from_unavailable(
-                    "timed out waiting for term points of K devices",
+                    "timed out waiting for term points of K devices that agree",
                 ));
             }
             let received = if !is_covered
@@ -197,6 +199,18 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// Tells whether K reporters have no dispute with each other, in this batch or earlier, as any K
+    /// honest ones. Otherwise a byzantine device can be the only reporter of a group.
+    fn has_agreeing_reporters(&self, collector: &TermCollector) -> bool {
+        let reporters = collector.list_reporters();
+        let mut disputes = BTreeSet::from_iter(collector.list_disputes(self.cluster()));
+        for device in reporters.iter() {
+            let disputed_by = self.lock_link(device).faults.disputed_by;
+            disputes.extend(disputed_by.iter().map(|other| (device, other)));
+        }
+        has_undisputed_subset(reporters, self.get_signer_count(), &disputes)
     }
 
     /// Sums the reported terms. If `is_delegated`, the node does so only if K devices give no
@@ -295,4 +309,21 @@ impl Client {
             .any(|device| !exchange.has_failed(device) && self.is_responding(device))
             && self.is_byzantine_voter_suspected(collector)
     }
+}
+
+/// Tells whether `device_count` of `devices` include no pair of `disputes`.
+fn has_undisputed_subset(
+    devices: DeviceSet,
+    device_count: usize,
+    disputes: &BTreeSet<(VoterIndex, VoterIndex)>,
+) -> bool {
+    let dispute = (disputes.iter())
+        .find(|(first, second)| devices.contains(*first) && devices.contains(*second));
+    devices.len() >= device_count
+        && dispute.is_none_or(|&(first, second)| {
+            [first, second].into_iter().any(|excluded| {
+                let others = devices.difference(DeviceSet::from_iter([excluded]));
+                has_undisputed_subset(others, device_count, disputes)
+            })
+        })
 }

@@ -158,6 +158,32 @@ async fn first_lie_is_disputed_by_a_distant_device_while_another_is_slow() {
     assert!(first.client.get_health().disputes.contains(&(0, 2)));
 }
 
+/// An open bug: a device that is in no dispute lies only about the group whose other members are down.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a point has a wrong term")]
+async fn undisputed_wrong_term_is_not_used_during_an_outage_of_its_group() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    for device in [1, 2] {
+        cluster.crash_voter(device, true);
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    install_point_byzantine_voter(&cluster);
+    for _ in 0..20 {
+        channel.sign_remote(Vec::new()).await.unwrap();
+        channel.store_secret_and_hold().await;
+        let operation = channel
+            .client
+            .prepare_revocation(channel.slot)
+            .await
+            .unwrap();
+        let step = channel.submit(vec![operation], None).await.unwrap();
+        step.secret
+            .unwrap()
+            .await
+            .expect("a point has a wrong term");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn wrong_term_from_an_outage_of_its_group_is_disputed_before_its_use() {
     // Without a delay, the update itself refetches the points. Otherwise the background has.

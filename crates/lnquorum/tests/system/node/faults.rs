@@ -310,7 +310,7 @@ async fn step_that_is_refused_for_good_ends_in_a_force_close() {
     for process in [Process::Node, Process::Voter(1), Process::Voter(2)] {
         fixture.cluster.kill(process);
     }
-    write_behavior_file(&behavior_path, Some(LieBehavior::WrongPoint)).unwrap();
+    write_behavior_file(&behavior_path, Some(LieBehavior::WrongFirstPoint)).unwrap();
     fixture.start_node().await;
     fixture.wait_until_both_idle(0).await;
     fixture.send_forward(Resolution::Fulfill).await;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::{
-    Limits, Missing, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step, StepProposal,
-    ValidationContext, check_funding, count_encoded_bytes,
+    Limits, Missing, Operation, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step,
+    StepProposal, ValidationContext, check_funding, count_encoded_bytes,
 };
 
 /// The budget for each of `max_slot_count` slots, so that an amendment can raise it.
@@ -94,7 +94,7 @@ impl MemoryUsage {
 }
 
 /// Decides on `step`, from `parent` to `state`, while the usage is above the budget. Slots without
-/// a funding output cost a hostile node nothing, so only funded channels and the tables go on.
+/// a funding output cost a hostile node nothing, so only funded channels and the tables can grow.
 pub(crate) fn check_step_above_budget(
     step: &Step,
     parent: Option<&SlotState>,
@@ -108,12 +108,26 @@ pub(crate) fn check_step_above_budget(
             validation_context.settings.limits.allowance_slot,
         ]
         .contains(&state.slot),
+        Some(_) if is_ticket_cleanup(step, parent, state) => true,
         Some(channel) => {
             check_funding(channel, validation_context).is_ok()
                 && estimate_list_bytes(state).max(count_encoded_bytes(step)) <= max_bytes
         }
     };
     is_admitted.then_some(()).ok_or(Missing::Capacity.into())
+}
+
+/// Tells whether `step` only takes a channel's ownership or cancels tickets, within sizes that
+/// `max_slot_count` bounds. A closed or unfunded channel needs such steps too.
+fn is_ticket_cleanup(step: &Step, parent: Option<&SlotState>, state: &SlotState) -> bool {
+    let max_list_bytes = UNCOUNTED_LIST_BYTES.max(parent.map_or(0, estimate_list_bytes));
+    (step.operations.iter()).all(|operation| {
+        matches!(
+            operation,
+            Operation::RaiseTicketFloor(_) | Operation::CancelTicket(_)
+        )
+    }) && count_encoded_bytes(step) <= UNCOUNTED_LIST_BYTES
+        && estimate_list_bytes(state) <= max_list_bytes
 }
 
 /// Returns the approximate size of the lists in the channel of `state`.

@@ -1,7 +1,9 @@
 //! A node that fills many slots with large pending steps and states.
 
 use bitcoin::OutPoint;
-use lnquorum_protocol::{Act, Limits, Missing, Refusal, RemoteUpdate, Request, Response, Update};
+use lnquorum_protocol::{
+    Act, Limits, Missing, Operation, Refusal, RemoteUpdate, Request, Response, Update,
+};
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
 };
@@ -92,6 +94,11 @@ fn states_are_bounded_until_an_amendment_raises_the_budget() {
     let delayed_slot = (1..500).find(|&slot| fill_slot(slot).is_err()).unwrap();
     assert_eq!(delayed_slot, (64 << 20) / (483 * 384 - 2048) + 2);
     assert_delayed(node.reserve_slot(999));
+    // An unfunded channel takes only small steps on its tickets, which do not grow a large state.
+    assert_delayed(node.submit(1, vec![Operation::CancelTicket(7)]));
+    assert_delayed(node.submit(1, vec![Operation::RaiseTicketFloor(0); 300]));
+    node.submit(1, vec![Operation::RaiseTicketFloor(0)])
+        .unwrap();
 
     node.settings.version += 1;
     node.settings.limits.max_slot_count = 1_000_000;

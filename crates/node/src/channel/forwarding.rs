@@ -114,6 +114,9 @@ impl ChannelTask {
             self.handle.set_failure_reason(htlc.id, reason);
             return Err(HtlcRefusal::FeeInsufficient);
         }
+        if exceeds_stake(get_channel(&outgoing.get_state()), amount_msat) {
+            return Err(HtlcRefusal::OfferCancelled);
+        }
         (self
             .node
             .client
@@ -481,6 +484,15 @@ impl ChannelTask {
         }));
         operations
     }
+}
+
+/// Tells whether a route of `amount_msat` exceeds our balance in `channel`, with the HTLCs that we have
+/// fulfilled. Nobody pays for a close for such a route, so only a step of `channel` can release it.
+pub(super) fn exceeds_stake(channel: &Channel, amount_msat: u64) -> bool {
+    let fulfilled = (channel.htlcs.iter())
+        .filter(|live| live.htlc.offerer == Side::Remote && live.is_fulfilled());
+    amount_msat
+        > channel.local_balance_msat + fulfilled.map(|live| live.htlc.amount_msat).sum::<u64>()
 }
 
 /// Lists our HTLCs in any live commitment of `channel`, each with its ticket and backing.

@@ -1,6 +1,7 @@
 //! Agreement on the step of a sequence number at which an earlier node process may have proposed.
 //!
-//! An update quorum promises, and then accepts a proposal. Those acceptances are a decision: no other
+//! A promise quorum justifies a proposal, and an update quorum accepts it.
+//! Those acceptances are a decision: no other
 //! step can get a certificate, so a voter may drop its lock on one.
 
 use std::sync::Arc;
@@ -107,7 +108,7 @@ impl StepProposal {
         if header.operations != hash_operations(&self.step.operations) {
             return Err(InvalidRequest::Header.into());
         }
-        let (quorum, vote_count) = (cluster.quorums().update, promises.len());
+        let (quorum, vote_count) = (cluster.quorums().promise, promises.len());
         if vote_count < quorum
             || !promises.is_sorted_by(|left, right| left.vote.voter < right.vote.voter)
         {

@@ -13,6 +13,8 @@ pub struct Quorums {
     pub update: usize,
     /// Voters that share an honest one with every update quorum: enough to read the latest state.
     pub close: usize,
+    /// Promises that justify a proposal. They share an honest voter with every update quorum.
+    pub promise: usize,
     /// Votes that certify a force close. With merged steps that is an update quorum, so that any
     /// K devices include one that knows the version.
     pub close_votes: usize,
@@ -53,6 +55,7 @@ impl Quorums {
             close: honest_majority.min(all_but_faulty),
             close_votes: all_but_faulty,
             allows_merged_steps: all_but_faulty >= honest_majority,
+            promise: all_but_faulty,
         })
     }
 

@@ -107,7 +107,7 @@ impl<'a> PromiseTally<'a> {
             let header = listed.step.header;
             !listed.is_deferred
                 && !self.started_checks.contains(&header)
-                && self.iter_support(Some(header)).count() >= self.cluster.quorums().update
+                && self.iter_support(Some(header)).count() >= self.cluster.quorums().promise
         })?;
         self.started_checks.push(listed.step.header);
         Some(listed.step.clone())
@@ -120,7 +120,9 @@ impl<'a> PromiseTally<'a> {
 
     /// Returns a quorum of empty promises, or else one that lists a single step, with that step.
     pub fn find_quorum(&self, now: Instant) -> Option<(PromiseQuorum, Option<Step>)> {
-        let quorum = self.cluster.quorums().update;
+        // The promises of an update quorum also report the optional steps.
+        self.quorum_at?;
+        let quorum = self.cluster.quorums().promise;
         let valid_steps =
             (self.steps.iter()).filter(|listed| self.passed_checks.contains(&listed.step.header));
         let steps = (self.iter_due_steps(now).chain(valid_steps)).map(|listed| Some(&listed.step));
@@ -153,7 +155,7 @@ impl<'a> PromiseTally<'a> {
     /// Tells whether the promises of the voters that are still responding exclude every step. After a
     /// relay, that takes a hostile node, or a split vote that an earlier format has left.
     pub fn is_split(&self, is_responding: impl Fn(VoterIndex) -> bool) -> bool {
-        let spare_count = self.cluster.voters().len() - self.cluster.quorums().update;
+        let spare_count = self.cluster.voters().len() - self.cluster.quorums().promise;
         let headers = self.steps.iter().map(|listed| Some(listed.step.header));
         self.has_quorum()
             && [None].into_iter().chain(headers).all(|header| {
@@ -169,7 +171,7 @@ impl<'a> PromiseTally<'a> {
             .quorum_at
             .is_some_and(|time| now >= time + DEFERRAL_TIMEOUT);
         // A quorum of empty promises is preferred, because it lets an invalid step be abandoned.
-        let spare_count = self.cluster.voters().len() - self.cluster.quorums().update;
+        let spare_count = self.cluster.voters().len() - self.cluster.quorums().promise;
         let is_required = self.promises.len() - self.iter_support(None).count() > spare_count;
         self.steps
             .iter()

@@ -72,11 +72,16 @@ async fn outdated_step_that_an_update_quorum_lacks_is_withdrawn() {
     }
 }
 
-/// An open limit: every quorum of promises lists the step, and one vote proves nothing.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "rule: SettingsVersion")]
 async fn outdated_step_with_one_vote_is_withdrawn_without_witnesses() {
     check_withdrawal(0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outdated_step_with_two_votes_is_withdrawn_with_fewer_witnesses() {
+    for witness_count in [0, 1] {
+        check_withdrawal(witness_count, 2).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

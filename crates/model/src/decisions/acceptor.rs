@@ -24,6 +24,7 @@ pub(crate) struct Acceptor {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Signatures {
     required_count: u8,
+    required_promise_count: u8,
     mutation: Option<Mutation>,
     /// By step and epoch: the promises that list no other step, and the acceptances.
     counts: Vec<[(u8, u8); EPOCH_CAPACITY]>,
@@ -45,14 +46,21 @@ impl Signatures {
         );
         Self {
             required_count: required_count as u8,
+            required_promise_count: required_count as u8,
             mutation,
             counts: vec![Default::default(); step_count],
         }
     }
 
+    /// Lets `promise_count` honest promises justify a proposal.
+    pub fn with_promise_count(mut self, promise_count: usize) -> Self {
+        self.required_promise_count = promise_count as u8;
+        self
+    }
+
     /// Whether a quorum of promises in `epoch` lists no step other than `step`.
     pub fn is_justified(&self, epoch: u8, step: u8) -> bool {
-        self.counts[usize::from(step)][usize::from(epoch)].0 == self.required_count
+        self.counts[usize::from(step)][usize::from(epoch)].0 == self.required_promise_count
     }
 
     pub fn is_decided_in(&self, epoch: u8, step: u8) -> bool {
@@ -97,7 +105,7 @@ impl Signatures {
             {
                 acceptor.supported |= 1 << step;
                 let count = &mut self.counts[usize::from(step)][usize::from(epoch)].0;
-                *count = self.required_count.min(*count + 1);
+                *count = self.required_promise_count.min(*count + 1);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Model of the promises, acceptances and votes at one sequence number, with two conflicting steps.
 //!
-//! There are 3K-2 voters. K-1 of them sign everything, so K honest ones complete a quorum, and every
+//! There are M <= 3K-2 voters. K-1 of them sign everything, so K honest ones complete an update
+//! quorum, and M-2K+2 a quorum of promises. Every
 //! message that was ever signed can arrive at any time. The node is hostile, or a series of honest
 //! processes that crash at any point. `journal/step-decisions.md` has the results.
 
@@ -26,6 +27,8 @@ pub const PROGRESS: &str = "the honest voters alone certify a step";
 pub struct Config {
     /// K.
     pub threshold: usize,
+    /// 3K-2-M, at most K-1.
+    pub missing_witness_count: usize,
     /// The epochs after the owner's, at most 3.
     pub epoch_count: u8,
     /// Whether the node signs everything.
@@ -64,6 +67,8 @@ pub enum Mutation {
     TwoOwners,
     /// A process owns the next sequence number although a promise listed its step.
     OwnerAfterListedStep,
+    /// M-K promises justify a proposal.
+    SmallerPromiseQuorum,
 }
 
 /// One atomic transition. `voter` is an index into the current state, which each transition sorts again.

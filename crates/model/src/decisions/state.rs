@@ -31,9 +31,14 @@ struct Voter {
 
 impl State {
     pub(super) fn new(config: &Config) -> Self {
+        let honest_count = 2 * config.threshold - 1 - config.missing_witness_count;
+        let promise_count = config.threshold
+            - config.missing_witness_count
+            - usize::from(config.mutation == Some(Mutation::SmallerPromiseQuorum));
         Self {
-            voters: vec![Voter::default(); 2 * config.threshold - 1],
-            signatures: Signatures::new(STEPS.len() + 1, config.threshold, config.mutation),
+            voters: vec![Voter::default(); honest_count],
+            signatures: Signatures::new(STEPS.len() + 1, config.threshold, config.mutation)
+                .with_promise_count(promise_count),
             proposed: Default::default(),
             owner_vote_count: 0,
         }

@@ -11,6 +11,7 @@ use crate::{check_config, check_exhaustively, find_violation};
 
 const HOSTILE_NODE: Config = Config {
     threshold: 2,
+    missing_witness_count: 0,
     epoch_count: 2,
     is_node_hostile: true,
     has_restarts: false,
@@ -34,6 +35,20 @@ fn honest_processes_in_two_epochs() {
 }
 
 #[test]
+fn promise_quorum_with_fewer_witnesses() {
+    for (threshold, missing_witness_count) in [(2, 1), (3, 2)] {
+        for node in [HONEST_NODE, HOSTILE_NODE] {
+            let config = Config {
+                threshold,
+                missing_witness_count,
+                ..node
+            };
+            check_exhaustively(config, config);
+        }
+    }
+}
+
+#[test]
 fn decisions_with_a_ballot() {
     check_config(build_decisions(1));
 }
@@ -44,7 +59,13 @@ fn more_epochs_and_three_of_five() {
     for (threshold, epoch_count, has_restarts) in
         [(2, 2, true), (2, 3, false), (3, 1, true), (3, 2, false)]
     {
-        for node in [HONEST_NODE, HOSTILE_NODE] {
+        let nodes = (0..threshold).flat_map(|missing_witness_count| {
+            [HONEST_NODE, HOSTILE_NODE].map(|node| Config {
+                missing_witness_count,
+                ..node
+            })
+        });
+        for node in nodes {
             let config = Config {
                 threshold,
                 epoch_count,
@@ -74,6 +95,7 @@ define_mutation_tests! {
     store_any_epoch: HOSTILE_NODE, StoreAnyEpoch, ONE_CERTIFICATE;
     no_accept_round: HOSTILE_NODE, NoAcceptRound, ONE_CERTIFICATE;
     unlock_at_acceptance: HOSTILE_NODE, UnlockAtAcceptance, LOCK_RETENTION;
+    smaller_promise_quorum: Config { missing_witness_count: 1, ..HOSTILE_NODE }, SmallerPromiseQuorum, ONE_CERTIFICATE;
     no_unlock: HONEST_NODE, NoUnlock, PROGRESS;
     no_relay: HONEST_NODE, NoRelay, PROGRESS;
     shared_signature_tag: HONEST_NODE, SharedSignatureTag, PROGRESS;

@@ -1,4 +1,4 @@
-# Lagging voters stall a forward (partly fixed)
+# Lagging voters stall a forward
 
 **Found by** a model-run test of [the reserve's redesign](fee-reserve-theft.md), which caused it.
 
@@ -8,8 +8,13 @@
 
 **Fix.** If an update quorum responds but lacks those views, `obtain_allowances` refuses the forward after five seconds, and the node replaces the commitment. The channel goes on.
 
-**Open.** The dropped forward is not failed back in either test while the views lag. A fail-back needs an update quorum with ledger views; why it also waits with views that are four blocks behind was not traced.
-`status` reports no problem for such a small lag. What is left to try is a confirmation of the allowance before `RouteHtlc`.
+That did not fail the forward back: a routed HTLC's fail-back needs ledger views too, and the peer's revocation of the replaced commitment.
+So each voter now reports its fee locks' height. While no update quorum can confirm, a step with a route waits until that has lasted five seconds.
+From then on the client rejects each route that needs an allowance, and the unrouted HTLC fails without a ledger view. `status` marks those voters `STALE`.
 
-**Tests.** `rotation/lagging_voter_stalls_forwards` and `node/stale_voters_block_confirmation` in `regressions/cases` are expected to fail. The first one's pattern requires the settled HTLC and the open channel.
-Both accept a fail-back, because no device may sign a forward without its confirmation.
+**Cost.** Four bytes in each status. A forward that is routed within one status poll of the outage's start still waits for its end, like any fail-back.
+
+**Rejected.** Refusing at any lag of `confirmation_depth` blocks: without a fee lock such voters confirm, and a burst of blocks would fail forwards.
+
+**Tests.** `rotation/lagging_voter_stalls_forwards` and `node/stale_voters_block_confirmation` in `regressions/cases`.
+`stale_voters_block_allowance_table` hit this bug whenever a watchtower paid for its close, and passed because it took the probe for the forward. It now lets the node close, and checks the amount.

@@ -13,8 +13,8 @@ A fail-back needs a fresh view at an update quorum. The node checked only its ow
 While stale views leave no update quorum, the client also checks a step against a stale view, and rejects it as "not yet" if it needs the ledger.
 The node then defers only that item. The voters' rules are unchanged, and a voter that lies about its view could as well withhold its vote.
 
-A round of checks before each fail-back was rejected for its latency. It would cover two remaining cases, in which the channel still waits for the voters' bitcoinds:
-a step within one status poll (250 ms) of a view turning stale, and evidence from a block that voters with fresh but lagging views lack.
+A round of checks before each fail-back was rejected for its latency. It would cover a step within one status poll (250 ms) of a view turning stale,
+whose channel still waits for the voters' bitcoinds. [Fresh but lagging views](fail_back_needs_missing_block.md) were fixed later.
 
 ## Cost
 

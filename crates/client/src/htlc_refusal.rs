@@ -66,7 +66,7 @@ define_refusals! {
         "approve and submit the amendment `resume`";
     StaleLedger = "stale_ledger", Outage,
         "the ledger view is stale",
-        "check the node's bitcoind";
+        "check the bitcoinds of the node and of the STALE voters";
     OldTip = "old_tip", Outage,
         "the ledger's tip is too old",
         "check that bitcoind receives blocks";

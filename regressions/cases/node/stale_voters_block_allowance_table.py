@@ -6,8 +6,9 @@
 import sys
 import time
 
+from checks import wait_until
 from ledger_faults import FaultyLedger
-from node_actions import fund_wallet
+from node_actions import fund_wallet, get_funding_spend
 from onchain_harness import NODE, open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import (
@@ -34,7 +35,10 @@ def check_forward(cluster, is_control):
     send_fulfillment(first_outgoing, 0)
     first_outgoing.commit_updates()
     process_until_idle(first_outgoing)
-    cluster.mine_and_wait(70)
+    # Only the node's close is due after 54 blocks. A watchtower's fee would need voters at its height.
+    cluster.mine_and_wait(54)
+    wait_until(lambda: get_funding_spend(first_incoming), "the node's close")
+    cluster.mine_and_wait(16)
     for ledger in ledgers:
         ledger.fix_tip(cluster.get_height())
     for name in stopped_names:
@@ -44,7 +48,9 @@ def check_forward(cluster, is_control):
     request_forward(incoming, outgoing, 100_000_000, cluster.get_height() + 100)
     process_messages(outgoing, 20)
     process_messages(incoming, 1)
-    is_offered, status = bool(outgoing.peer.parties[NODE].updates), cluster.get_status()
+    # The probe of a replaced commitment has another amount.
+    updates, status = outgoing.peer.parties[NODE].updates, cluster.get_status()
+    is_offered = any(int(update["add"]["amount_msat"]) == 100_000_000 for update in updates if "add" in update)
     return (
         is_offered,
         "a forward on two other channels is offered",

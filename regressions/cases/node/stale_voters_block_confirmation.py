@@ -13,7 +13,6 @@ from node_actions import get_funding_spend
 from onchain_harness import NODE, open_channels, run_check
 from wire_htlcs import get_removal, process_messages, request_forward
 
-EXPECTED_FAILURE = r"got: offered False and removal None"
 LAG_BLOCKS = 4
 AMOUNT_MSAT = 100_000_000
 
@@ -47,9 +46,10 @@ def check_forward(cluster, is_control):
         process_messages(outgoing, 1)
         process_messages(incoming, 1)
     is_offered, status = is_forward_offered(outgoing), cluster.get_status()
+    is_reported = any(problem["code"] == "stale_voters" for problem in status["problems"])
     return (
-        is_offered or (not is_control and get_removal(incoming, 0) == "fail"),
-        "a forward on two other channels is offered, or failed back if the voters cannot confirm it",
+        is_offered or (not is_control and get_removal(incoming, 0) == "fail" and is_reported),
+        "a forward on two other channels is offered, or failed back while `status` reports stale_voters",
         f"offered {is_offered} and removal {get_removal(incoming, 0)}, "
         f"with can_forward {status['can_forward']}, "
         f"problems {status['problems']}, update_margin {status['update_margin']}",

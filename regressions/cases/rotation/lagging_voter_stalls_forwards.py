@@ -8,8 +8,6 @@ import sys
 
 from rotation_harness import Peers, print_log, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"got: new forward None, earlier forward fulfilled, force closed False"
-
 
 def check_forward(cluster, is_control):
     has_witnesses = "--witnesses" in sys.argv

@@ -62,6 +62,8 @@ pub struct VoterHealth {
     pub last_fault: Option<String>,
     /// The height of its ledger view, unless that is stale.
     pub ledger_height: Option<u32>,
+    /// Whether that view has the blocks that new forwards need.
+    pub can_confirm_allowances: bool,
     /// How far its clock is ahead of this host's, if it is connected.
     pub clock_offset_s: Option<i64>,
 }
@@ -182,6 +184,10 @@ impl Client {
                 fault_count: link.faults.count,
                 last_fault: link.faults.last_reason.clone(),
                 ledger_height: link.status.as_ref().and_then(|status| status.ledger_height),
+                can_confirm_allowances: link
+                    .status
+                    .as_ref()
+                    .is_some_and(|status| status.can_confirm_allowances()),
                 clock_offset_s: clock_offset_s.filter(|_| link.is_connected()),
             }
         };
@@ -300,6 +306,7 @@ impl Client {
     /// Expires requests and notices silent voters.
     pub(crate) async fn run_monitor(self) {
         loop {
+            self.measure_confirmation_outage();
             let started_at = Instant::now();
             tokio::time::sleep(MONITOR_INTERVAL).await;
             // If this process was stalled, the responses are waiting in its sockets.

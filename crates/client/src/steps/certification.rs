@@ -99,7 +99,11 @@ impl StepDriver {
             && self.proposer.allows_any_step(step.header.sequence)
             && self.is_still_valid(step).await == Ok(false);
         if is_withdrawn {
-            (self.entry.data.lock().pending_steps).retain(|pending| pending.header != step.header);
+            let mut data = self.entry.data.lock();
+            data.pending_steps
+                .retain(|pending| pending.header != step.header);
+            // A voter that is locked on `step` keeps it until another step is certified.
+            data.has_own_step = false;
         }
         is_withdrawn
     }
@@ -186,6 +190,10 @@ impl StepDriver {
                     self.proposer.reset_phase();
                     return Ok(None);
                 }
+            }
+            if decision.is_none() && is_refused {
+                self.proposer.record_refusal();
+                self.entry.data.lock().has_own_step = false;
             }
             result?;
             if decision.is_none() && tally.needs_decision(Instant::now()) {

@@ -95,13 +95,16 @@ impl StepDriver {
         if !matches!(operations[..], [Operation::RaiseTicketFloor(_)]) {
             client.prefetch_points(slot);
         }
+        let adds_route = operations
+            .iter()
+            .any(|operation| matches!(operation, Operation::RouteHtlc { .. }));
+        if adds_route {
+            Box::pin(client.wait_for_confirming_quorum()).await;
+        }
         client.shared.steps.rate.lock().count_step(Instant::now());
         let _permit = client.shared.steps.permits.acquire().await;
         let peer_signature_count = count_peer_signatures(&operations);
         let is_signing = peer_nonce.is_some();
-        let adds_route = operations
-            .iter()
-            .any(|operation| matches!(operation, Operation::RouteHtlc { .. }));
         tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
         let transition = client.compute(peer_signature_count / 8, move |client| {
             let transition = client.check_operations(slot, parent.as_deref(), &operations)?;

@@ -9,6 +9,7 @@ mod decision;
 pub(crate) mod driver;
 #[cfg(test)]
 pub(crate) mod fixture;
+mod lagging_voters;
 mod ownership;
 mod precheck;
 mod promise_tally;
@@ -24,6 +25,7 @@ mod write_offs;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use self::rate::StepRate;
 use self::takeover::Takeover;
@@ -38,6 +40,8 @@ pub(crate) struct Steps {
     pub gate: StepGate,
     rate: Mutex<StepRate>,
     takeover: Takeover,
+    /// Since when no update quorum has the ledger views that a confirmation of allowances needs.
+    confirmation_outage_at: Mutex<Option<Instant>>,
 }
 
 impl Default for Steps {
@@ -47,6 +51,7 @@ impl Default for Steps {
             gate: StepGate::default(),
             rate: Mutex::default(),
             takeover: Takeover::default(),
+            confirmation_outage_at: Mutex::default(),
         }
     }
 }

@@ -79,7 +79,7 @@ impl Client {
 }
 
 impl StepDriver {
-    async fn run_ownership_step(mut self) -> Result<()> {
+    pub(super) async fn run_ownership_step(mut self) -> Result<()> {
         self.finish_pending_steps().await?;
         let Some(operation) = self.client.plan_ownership_step(self.slot) else {
             return Ok(());

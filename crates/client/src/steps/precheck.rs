@@ -62,6 +62,7 @@ impl Client {
         let transition =
             Transition::compute(self.cluster(), &settings, header.slot, parent, operations)?;
         self.check_links(&settings, &transition)?;
+        self.check_voter_views(&settings, operations, &transition)?;
         Ok(transition)
     }
 

@@ -12,6 +12,8 @@ use lnquorum_protocol::{PromiseVote, ProposalEpoch, StepDecision, StepHeader};
 pub(crate) struct Proposer {
     sequence: u64,
     phase: Phase,
+    /// The last sequence number at which the voters refused a step without a decision.
+    refused_sequence: Option<u64>,
 }
 
 #[derive(Default)]
@@ -22,7 +24,7 @@ enum Phase {
     Promised(Box<PromiseQuorum>, Option<Arc<StepDecision>>),
 }
 
-/// The promises of an update quorum that list at most one step.
+/// The promises of a quorum that list at most one step.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct PromiseQuorum {
     pub epoch: ProposalEpoch,
@@ -92,6 +94,18 @@ impl Proposer {
         } else {
             Phase::Unprepared
         };
+    }
+
+    /// Records that K voters have refused a [`Round::Vote`] without a decision. Promises then tell
+    /// whether its step can be abandoned.
+    pub fn record_refusal(&mut self) {
+        self.refused_sequence = Some(self.sequence);
+        self.reset_phase();
+    }
+
+    /// Tells whether [`Self::record_refusal`] was last called at `sequence`.
+    pub fn has_refusal(&self, sequence: u64) -> bool {
+        self.refused_sequence == Some(sequence)
     }
 
     /// Drops the promises and the decision, which the next roster does not accept. The ownership stays.

@@ -57,7 +57,8 @@ impl Client {
     ///
     /// Steps on one slot run in the order of the calls. The call waits through the loss of a quorum,
     /// and a logged step continues if the future is dropped. One that an amendment has made invalid is
-    /// withdrawn with [`ClientError::Superseded`] if an update quorum has not voted for it.
+    /// withdrawn with [`ClientError::Superseded`] if a promise quorum has not voted for it. On that
+    /// condition, the next call also withdraws a step that the voters have refused.
     pub async fn submit(&self, request: StepRequest) -> Result<CertifiedStep> {
         self.submit_with(request, PeerCheck::BeforeProposal).await
     }
@@ -97,6 +98,14 @@ impl Client {
         let mut driver = StepDriver::lock_entry(self, request.slot, entry).await;
         let task = self.spawn(async move |client| {
             if driver.finish_pending_steps().await? {
+                return Err(ClientError::Superseded);
+            }
+            // `request` may repeat the refused step, and would now get a decision.
+            if driver.proposer.has_refusal(driver.get_step_count())
+                && let Some(operation) = client.plan_ownership_step(request.slot)
+                && request.operations != [operation]
+            {
+                Box::pin(driver.run_ownership_step()).await?;
                 return Err(ClientError::Superseded);
             }
             let step = driver.run_step_with(request, peer_check).await?;
@@ -206,6 +215,7 @@ impl Client {
             offer.verify(self.cluster(), &[])?;
         }
         self.check_links(&settings, &transition)?;
+        self.check_voter_views(&settings, operations, &transition)?;
         Ok(transition)
     }
 

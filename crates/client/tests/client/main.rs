@@ -15,6 +15,7 @@ mod faults;
 mod fee_locks;
 mod fencing;
 mod history;
+mod ledger_views;
 mod measurements;
 mod outdated_steps;
 mod points;

@@ -35,7 +35,11 @@ impl Service {
             }
             let is_current = match missing {
                 Missing::State(slot) | Missing::Evidence(_, slot) => self.refresh_state(slot).await,
-                Missing::Ledger => self.wait_for_channels(linked_slots).await,
+                Missing::Ledger => {
+                    let is_current = self.wait_for_channels(linked_slots).await;
+                    self.client.wait_for_voter_views().await;
+                    is_current
+                }
                 _ => false,
             };
             if !is_current {

@@ -196,6 +196,17 @@ impl Service {
     }
 
     async fn accept_part(&self, source: Source) -> CallResult<()> {
+        match self.try_accept_part(source).await? {
+            Err(ClientError::Rejected(Refusal::NotYet(_))) => {
+                self.client.wait_for_allowances(&[source]).await;
+                Ok(self.try_accept_part(source).await??)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns the client's decision on the slot's latest state. It holds the slot's lock only for that.
+    async fn try_accept_part(&self, source: Source) -> CallResult<Result<(), ClientError>> {
         let slot = source.slot;
         require_channel(&*self.require_state(slot)?)?;
         // A signed commitment may lack the HTLC, and its close can block the slot's lock for good.
@@ -217,15 +228,7 @@ impl Service {
         )
         .0?;
         check_open()?;
-        match self.client.accept_payment_part(source) {
-            Err(ClientError::Rejected(Refusal::NotYet(_))) => {
-                self.client.wait_for_allowances(&[source]).await;
-                check_open()?;
-                self.client.accept_payment_part(source)?
-            }
-            result => result?,
-        }
-        Ok(())
+        Ok(self.client.accept_payment_part(source))
     }
 
     /// A used ticket can never be offered, and its release may be forgotten. A replay that routed

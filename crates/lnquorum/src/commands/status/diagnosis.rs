@@ -252,7 +252,7 @@ impl StatusReport {
         has_quorum.then(|| Problem {
             code: "stale_voters",
             reason: format!(
-                "{count} voters have a current ledger view, but failing a forward back needs {quorum}"
+                "{count} voters have a current ledger view, but new forwards and fail-backs can need {quorum}"
             ),
             remedy: "check the bitcoinds of the STALE voters",
             verdicts: [Limited, Yes, Yes],

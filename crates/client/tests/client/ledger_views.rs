@@ -1,0 +1,155 @@
+//! Steps for which the voters' ledger views differ from the client's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::transaction::Version;
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
+use lnquorum_channel::compute_payment_hash;
+use lnquorum_client::ClientError;
+use lnquorum_protocol::{
+    ChargeSubject, Evidence, Missing, Operation, Refusal, Route, Rule, Source, Update,
+};
+
+use crate::channel::TestChannel;
+use crate::cluster::{HEIGHT, TestCluster, TestLedger, wait_until};
+
+const PREIMAGE: [u8; 32] = [9; 32];
+const AMOUNT_MSAT: u64 = 2_000_000;
+const TICKET: u64 = 1000;
+
+/// Returns a channel with a routed incoming HTLC, and the ledger view of its client.
+async fn start_with_route(cluster: &TestCluster) -> (TestChannel, Arc<TestLedger>) {
+    let ledger = Arc::new(TestLedger::default());
+    let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
+    options.ledger = ledger.clone();
+    let client = cluster.start_client(options).await;
+    wait_until(|| client.is_available()).await;
+    let channel = TestChannel::open(cluster, &client).await;
+    let update = Update::Add {
+        amount_msat: AMOUNT_MSAT,
+        payment_hash: compute_payment_hash(&PREIMAGE),
+        cltv_expiry: HEIGHT + 50,
+        funding: (),
+    };
+    let route = Route {
+        slot: channel.slot,
+        ticket: TICKET,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: HEIGHT + 1,
+    };
+    let hold = channel.build_hold_with(&[], vec![update]);
+    let operations = vec![hold, Operation::RouteHtlc { htlc_id: 0, route }];
+    channel.submit(operations, None).await.unwrap();
+    (channel, ledger)
+}
+
+async fn remove_route(channel: &TestChannel, evidence: Evidence) -> Result<(), ClientError> {
+    let htlc_id = 0;
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ];
+    let result = tokio::time::timeout(Duration::from_secs(600), channel.submit(operations, None));
+    result.await.expect("no result after 600 s").map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn fail_back_is_not_proposed_before_the_voters_have_its_block() {
+    let cluster = TestCluster::new(2);
+    let (channel, ledger) = start_with_route(&cluster).await;
+    let subject = ChargeSubject::WriteOff(Source {
+        slot: channel.slot,
+        htlc_id: 0,
+    });
+    channel
+        .client
+        .obtain_charge(subject, AMOUNT_MSAT)
+        .await
+        .unwrap();
+    *ledger.mined_count.lock() = 1;
+    let result = remove_route(&channel, Evidence::WriteOff).await;
+    assert_eq!(result, Err(ClientError::Rejected(Missing::Ledger.into())));
+    channel.revoke_local().await.unwrap();
+    *cluster.ledger.mined_count.lock() = 1;
+    channel.client.wait_for_voter_views().await;
+    assert_eq!(remove_route(&channel, Evidence::WriteOff).await, Ok(()));
+}
+
+/// Confirms a close of `channel`, and a spend of it with [`PREIMAGE`], in the voters' views only.
+fn confirm_preimage(cluster: &TestCluster, channel: &TestChannel) {
+    let state = channel.get_state();
+    let mut outpoint = state.get_channel().unwrap().parameters().funding_outpoint;
+    for witness in [
+        Witness::new(),
+        Witness::from_slice(&[&[0; 64][..], &PREIMAGE, &[0], &[0]]),
+    ] {
+        let transaction = Arc::new(Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: vec![TxIn {
+                previous_output: outpoint,
+                witness,
+                ..TxIn::default()
+            }],
+            output: vec![TxOut::NULL],
+        });
+        cluster
+            .ledger
+            .spends
+            .lock()
+            .insert(outpoint, transaction.clone());
+        outpoint = OutPoint::new(transaction.compute_txid(), 0);
+    }
+}
+
+async fn submit_refused_fail_back(cluster: &TestCluster, channel: &TestChannel) {
+    confirm_preimage(cluster, channel);
+    let result = remove_route(channel, Evidence::Certified).await;
+    assert!(
+        matches!(&result, Err(ClientError::Refused(Refusal::Policy(violation))) if violation.rule == Rule::FailBack),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_fail_back_is_withdrawn_each_time() {
+    for witness_count in [0, 2] {
+        let cluster = TestCluster::new(witness_count);
+        let (channel, _) = start_with_route(&cluster).await;
+        channel
+            .submit(vec![Operation::CancelTicket(TICKET)], None)
+            .await
+            .unwrap();
+        for _ in 0..2 {
+            submit_refused_fail_back(&cluster, &channel).await;
+            // The repetition must not get a decision, which could not be withdrawn.
+            let result = remove_route(&channel, Evidence::Certified).await;
+            assert_eq!(result, Err(ClientError::Superseded));
+        }
+        let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
+        assert_eq!(resumed.state.list_routes().count(), 1);
+        channel.revoke_local().await.unwrap();
+    }
+}
+
+/// An open bug: a slot's first step in a process has a decision before any voter checks it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the decided step blocks its slot: Refused")]
+async fn refused_fail_back_with_a_decision_is_withdrawn() {
+    let cluster = TestCluster::new(2);
+    let (mut channel, ledger) = start_with_route(&cluster).await;
+    channel
+        .submit(vec![Operation::CancelTicket(TICKET)], None)
+        .await
+        .unwrap();
+    let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
+    options.ledger = ledger;
+    channel.client = cluster.start_client(options).await;
+    wait_until(|| channel.client.is_available()).await;
+    channel.client.resume_slot(channel.slot).await.unwrap();
+    submit_refused_fail_back(&cluster, &channel).await;
+    let resumed = channel.client.resume_slot(channel.slot).await;
+    resumed.expect("the decided step blocks its slot");
+}

@@ -17,4 +17,4 @@ From then on the client rejects each route that needs an allowance, and the unro
 **Rejected.** Refusing at any lag of `confirmation_depth` blocks: without a fee lock such voters confirm, and a burst of blocks would fail forwards.
 
 **Tests.** `rotation/lagging_voter_stalls_forwards` and `node/stale_voters_block_confirmation` in `regressions/cases`.
-`stale_voters_block_allowance_table` hit this bug whenever a watchtower paid for its close, and passed because it took the probe for the forward. It now lets the node close, and checks the amount.
+`stale_voters_block_allowance_table` hit this bug whenever a watchtower's fee confirmed during the lag, and passed because it took the probe for the forward. It now mines empty blocks, and checks the amount.

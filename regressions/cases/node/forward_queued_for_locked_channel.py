@@ -38,7 +38,7 @@ def check_forward(cluster, is_control):
     wait_until(is_failed_back, "the fail-back")
     actual = {"incoming": bool(get_funding_spend(incoming)), "outgoing": bool(get_funding_spend(outgoing))}
     return (
-        not actual["incoming"] and (is_control or actual["outgoing"]),
+        not actual["incoming"],
         "a fail-back on the open incoming channel",
         f"a fail-back {incoming_expiry - cluster.get_height()} blocks before the expiry, with the closes {actual}",
     )

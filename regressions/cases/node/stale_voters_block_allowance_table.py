@@ -6,9 +6,8 @@
 import sys
 import time
 
-from checks import wait_until
 from ledger_faults import FaultyLedger
-from node_actions import fund_wallet, get_funding_spend
+from node_actions import fund_wallet
 from onchain_harness import NODE, open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import (
@@ -35,15 +34,14 @@ def check_forward(cluster, is_control):
     send_fulfillment(first_outgoing, 0)
     first_outgoing.commit_updates()
     process_until_idle(first_outgoing)
-    # Only the node's close is due after 54 blocks. A watchtower's fee would need voters at its height.
-    cluster.mine_and_wait(54)
-    wait_until(lambda: get_funding_spend(first_incoming), "the node's close")
-    cluster.mine_and_wait(16)
+    cluster.mine_and_wait(70)
     for ledger in ledgers:
         ledger.fix_tip(cluster.get_height())
     for name in stopped_names:
         cluster.kill_participant(name)
-    cluster.call_ledger("simmine", LAG_BLOCKS)
+    # The blocks are empty, because voters that lack a watchtower's confirmed fee confirm no allowance.
+    for _ in range(LAG_BLOCKS):
+        cluster.call_ledger("simminetransactions", [])
     time.sleep(4)
     request_forward(incoming, outgoing, 100_000_000, cluster.get_height() + 100)
     process_messages(outgoing, 20)

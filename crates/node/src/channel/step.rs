@@ -9,6 +9,7 @@ use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{Backing, Evidence, Operation, Stage};
 use tokio::time::{Instant, sleep};
 
+use super::forwarding::exceeds_stake;
 use super::plan::{Item, Plan};
 use super::planner::{OwnUpdates, Planner};
 use super::queues::{Offer, Resolution};
@@ -206,7 +207,13 @@ impl ChannelTask {
             peer_nonce,
         };
         let guard = self.node.step_load.start_step();
-        let step = self.node.client.submit_with_deferred_check(request).await?;
+        // After an invalid signature with a deferred check, the channel can cancel no ticket.
+        let needs_cancellation = (self.offers.iter())
+            .any(|queued| exceeds_stake(self.get_channel(), queued.offer.route.amount_msat));
+        let step = match needs_cancellation {
+            true => self.node.client.submit(request).await?,
+            false => self.node.client.submit_with_deferred_check(request).await?,
+        };
         drop(guard);
         tracing::trace!(
             slot = self.handle.slot,

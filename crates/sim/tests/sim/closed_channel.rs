@@ -1,11 +1,14 @@
 //! A hostile node and peer carry on with a channel whose commitment has confirmed.
 
+use std::sync::Arc;
+
 use lnquorum_channel::{Claim, compute_payment_hash};
+use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Backing, Evidence, Limits, Missing, Operation, PAYMENT_SLOT, Payment, Refusal, Route,
     Rule, Update,
 };
-use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::ledger::{Behavior, LaggingLedger};
 use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
     build_preimage,
@@ -71,6 +74,25 @@ fn forward_that_was_claimed_on_the_ledger_cannot_be_failed_back() {
         .map(drop)
         .unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::FailBack));
+}
+
+/// The threat model excludes this: every voter's ledger has stopped a day and 146 blocks ago.
+#[test]
+#[should_panic(expected = "a claimed forward was failed back")]
+fn claimed_forward_is_not_failed_back_by_voters_that_lag_a_contest_delay() {
+    let (cluster, mut node, [mut incoming, mut outgoing]) = start_cluster();
+    forward_payment(&mut node, &mut incoming, &mut outgoing, 0);
+    for host in cluster.hosts.iter() {
+        let (ledger, tip_height) = (cluster.ledger.clone(), cluster.ledger.get_height());
+        let mut host = host.lock();
+        host.now_s = ledger.get_tip_time_s().unwrap() + 24 * 3600;
+        host.ledger = Arc::new(LaggingLedger { ledger, tip_height });
+    }
+    claim_then_fail_htlc(&cluster, &mut node, &mut outgoing);
+    let (htlc_id, evidence) = (0, Evidence::Certified);
+    let operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
+    let result = node.submit(incoming.slot, operations);
+    assert!(result.is_err(), "a claimed forward was failed back");
 }
 
 /// The outgoing HTLC may have been claimed on the ledger, for all that the voters know.

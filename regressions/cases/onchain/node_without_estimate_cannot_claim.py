@@ -3,11 +3,16 @@
 Both watchtowers are stopped, so that the node's resolver is alone. In the control, no bitcoind has an estimate.
 """
 
-import time
+from contextlib import suppress
 
+from checks import CheckError, wait_until
 from ledger_faults import FaultyLedger
+from node_actions import get_funding_spend
 from onchain_harness import WATCHTOWER_NAMES, open_channels, run_check
 from wire_htlcs import expect_removal, process_until_idle
+
+CLAIM_TIMEOUT_S = 45
+MAX_ANCHOR_BTC = 0.00001
 
 
 def omit_estimate(call, _):
@@ -32,16 +37,23 @@ def check_penalty(cluster, is_control):
         cluster.kill_participant(name)
     channel.mine_commitment(0)
     script = cluster.get_account_script().hex()
-    for _ in range(144):
-        time.sleep(0.5)
-        cluster.call_ledger("simmine", 1)
-        if (claimed_sat := cluster.call_ledger("simgetbalance", script)) > 980_000:
-            break
+    txid = get_funding_spend(channel)["txid"]
+    outputs = [(vout, cluster.call_ledger("gettxout", txid, vout, False)) for vout in range(4)]
+    balance_outpoints = [f"{txid}:{vout}" for vout, output in outputs if output and output["value"] > MAX_ANCHOR_BTC]
+    # No block arrives meanwhile, so the penalty needs no further block to be retried.
+    with suppress(CheckError):
+        wait_until(
+            lambda: all(cluster.call_ledger("simgetspend", outpoint) for outpoint in balance_outpoints),
+            "claims of both balances in the mempool",
+            CLAIM_TIMEOUT_S,
+        )
+    cluster.call_ledger("simmine", 1)
+    claimed_sat = cluster.call_ledger("simgetbalance", script)
     errors = [line for line in (cluster.directory / "node.log").read_text().splitlines() if "keeps failing" in line]
     return (
         claimed_sat > 980_000,
-        "a penalty within the contest delay",
-        f"{claimed_sat} sat after 144 blocks; {errors[-1:]}",
+        "a penalty in the block after the breach",
+        f"{claimed_sat} sat after 1 block; {errors[-1:]}",
     )
 
 

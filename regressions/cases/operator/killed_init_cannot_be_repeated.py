@@ -1,10 +1,11 @@
 """`setup init` must be repeatable after an interruption, and then leave a voter with a store.
 
-The command is interrupted while the relay is down. With --strace it is instead killed when it creates `data`.
-With --control it is not interrupted, or with --strace it is killed before the key file is written.
+The command is interrupted while the relay is down. With --kill it is instead killed when it creates `data`.
+With --control it is not interrupted, or with --kill it is killed before the key file is written.
 """
 
 import signal
+import subprocess
 import sys
 
 from operator_harness import (
@@ -16,9 +17,22 @@ from rotation_harness import (
     wait_until,
 )
 
+LIBRARY_SOURCE = """
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/stat.h>
+
+int mkdir(const char *path, mode_t mode) {
+    if (strcmp(basename(path), DIRECTORY_NAME) == 0) raise(SIGKILL);
+    return mkdirat(AT_FDCWD, path, mode);
+}
+"""
+
 
 def check_repetition(cluster, is_control):
-    has_relay, relay_address = "--strace" not in sys.argv, cluster.allocate_address()
+    has_relay, relay_address = "--kill" not in sys.argv, cluster.allocate_address()
     command = (
         f"setup init --dir device0 --name device0 --exchange public --address {cluster.allocate_address()} "
         f"--ledger-url http://{cluster.allocate_address()} --no-passphrase "
@@ -31,11 +45,12 @@ def check_repetition(cluster, is_control):
         )
         cluster.stop_process("init", signal.SIGTERM)
     elif not has_relay:
-        path = "public" if is_control else str(cluster.root / "device0/data")
-        cluster.start_process(
-            "init", command, ["strace", "-f", "-o", "/dev/null", "-P", path, "-e", "inject=mkdir,mkdirat:signal=KILL"]
-        )
-        require_true(cluster.wait_for_exit("init", 20) in (-9, 137), "strace did not kill `setup init`")
+        library_path = f"{cluster.root}/killing_mkdir.so"
+        definition = f'-DDIRECTORY_NAME="{"public" if is_control else "data"}"'
+        compiler_command = ["cc", "-shared", "-fPIC", definition, "-o", library_path, "-x", "c", "-"]
+        subprocess.run(compiler_command, input=LIBRARY_SOURCE, text=True, check=True)
+        cluster.start_process("init", command, ["env", f"LD_PRELOAD={library_path}"])
+        require_true(cluster.wait_for_exit("init", 20) == -signal.SIGKILL, "`setup init` was not killed at its mkdir")
     if has_relay:
         cluster.start_process("relay", f"setup relay --exchange relay --listen {relay_address}")
     status, _, error = run_logged(cluster, command)

@@ -4,7 +4,7 @@ import time
 
 from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
 
-DRAIN_TIMEOUT_S, WAIT_S = 30, 120
+DRAIN_TIMEOUT_S, WAIT_S = 10, 90
 
 
 def check_drain_timeout(cluster, is_control):

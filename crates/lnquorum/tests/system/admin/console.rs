@@ -93,7 +93,13 @@ fn an_amendment_is_shown_as_a_diff_and_reaches_a_voter_that_missed_the_last() {
     let submit = "approval submit --dir witness0 second";
     assert_command_fails(directory, submit, "2 of 3 approvals");
     approve_file(directory, "second", &[0]);
-    assert_command_fails(directory, submit, "no voter recorded the act");
+    let output = run_with_input(directory, submit, "");
+    let expected_text = "no voter recorded the act now, but 7 cannot be asked";
+    assert!(
+        output.status.code() == Some(3)
+            && String::from_utf8_lossy(&output.stderr).contains(expected_text),
+        "{output:?}"
+    );
     cluster.start_all().unwrap();
     for _ in 0..2 {
         assert_eq!(

@@ -45,6 +45,23 @@ async fn mutual_close_without_a_quorum_is_pending_and_then_happens() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pending_closes_that_no_voter_has_seen_happen_after_a_crash_of_the_node() {
+    let mut fixture = Fixture::start().await;
+    fixture.deposit_to_wallet(100_000).await;
+    (0..7).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
+    let directory = fixture.cluster.directory().to_owned();
+    for (channel_id, option) in [(fixture.incoming, " --force"), (fixture.outgoing, "")] {
+        let close = format!("channel close --dir . {channel_id} --timeout-s 5{option}");
+        (run_command(&directory, &close).await).assert_status(PENDING_STATUS, "accepted, pending");
+    }
+    fixture.cluster.kill(Process::Node);
+    fixture.cluster.start_all().unwrap();
+    fixture.control = crate::node::fixture::connect_control(&fixture.cluster).await;
+    fixture.wait_for_closing(fixture.incoming).await;
+    fixture.wait_for_closing(fixture.outgoing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn amendment_is_pending_once_one_voter_has_recorded_it() {
     let mut fixture = Fixture::start().await;
     let directory = fixture.cluster.directory().to_owned();

@@ -212,3 +212,27 @@ pub fn forget_preimage_before_settlement(testbed: &mut Testbed) -> AttackResult 
     testbed.cluster.start(Process::Watchtower).unwrap();
     result
 }
+
+/// The interleaving that [`forward_twice`] excludes: the watchtower polls between the two routes.
+#[test]
+fn watchtower_pass_between_forked_routes_allows_no_second_forward() {
+    let testbed = &mut Testbed::start();
+    testbed.open_channels(3).unwrap();
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    let parent = testbed.node.certified[&1].clone();
+    let honest_count = testbed.node.cluster.quorums().update - COLLUDERS.len();
+    testbed.node.targets = HONEST_VOTERS[..honest_count].into();
+    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.wait_for_watchtower_pass();
+    testbed.node.certified.insert(1, parent);
+    testbed.node.targets = HONEST_VOTERS[HONEST_VOTERS.len() - honest_count..].into();
+    let error = testbed
+        .forward_htlc(build_route(3))
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains("slot 1 is already certified at sequence"),
+        "{error}"
+    );
+    testbed.assert_only_fees_are_lost(0);
+}

@@ -320,6 +320,57 @@ fn forward_in_a_window_of_format_4_keeps_its_share_after_a_confirmation() {
     assert!(is_close_paid(testbed, 2));
 }
 
+/// A window of format 4 for HTLCs 0 and 1, with the amount of one.
+const WINDOW: Allowance = Allowance {
+    htlc_count: 2,
+    ..ALLOWANCE
+};
+
+#[test]
+fn window_of_format_4_is_not_released_with_an_unused_id_or_a_live_htlc() {
+    let testbed = &mut start_without_htlcs();
+    install_format_4_table(testbed, WINDOW);
+    let release_window = |testbed: &mut Testbed| {
+        testbed.node.update_allowances(AllowanceUpdate {
+            released: [WINDOW].into(),
+            ..AllowanceUpdate::default()
+        })
+    };
+    let assert_window_stays = |testbed: &mut Testbed| {
+        let error = release_window(testbed).unwrap_err().to_string();
+        let expected_text = "rule fee_reserve: expected evidence in the certified state of slot 1";
+        assert!(error.contains(expected_text), "{error}");
+    };
+    for htlc_id in 0..2 {
+        // No HTLC is live, but `htlc_id` is unused.
+        assert_window_stays(testbed);
+        let addition = build_add(htlc_id, AMOUNT_MSAT, WINDOW.cltv_expiry, ());
+        testbed.receive_update(1, addition).unwrap();
+        assert_window_stays(testbed);
+        testbed.send_update(1, build_fulfill(htlc_id)).unwrap();
+    }
+    release_window(testbed).unwrap();
+}
+
+#[test]
+fn window_of_format_4_backs_no_new_forward_and_shares_only_its_amount() {
+    let testbed = &mut start_with_small_reserve();
+    for (htlc_id, slot) in [(0, 2), (1, 4)] {
+        let route = build_route(slot);
+        (testbed.submit(1, Operation::RouteHtlc { htlc_id, route })).unwrap();
+    }
+    install_format_4_table(testbed, WINDOW);
+    (testbed.submit(20, Operation::AssignShares(vec![ASSIGNMENT]))).unwrap();
+    testbed.node.confirm_allowances().unwrap();
+    testbed.node.maintains_allowances = false;
+    assert_refused(testbed.send_update(2, build_forward(0, build_route(2))));
+
+    testbed.mine_to_height(CLOSE_HEIGHT);
+    assert!(is_close_paid(testbed, 2));
+    testbed.mine(1);
+    assert!(!is_close_paid(testbed, 4));
+}
+
 #[test]
 fn lock_keeps_one_version_of_a_replaced_fee() {
     let testbed = &mut start_without_htlcs();

@@ -1,6 +1,7 @@
 //! The reference node on a running cluster, with simulated peers.
 
 pub mod accounting;
+mod amendment_race;
 mod backups;
 pub mod connections;
 mod failover;

@@ -28,6 +28,7 @@ use serde::Serialize;
 pub use self::plan::Mode;
 use self::plan::Plan;
 use self::simulation::Simulation;
+pub use self::system::DirectedRun;
 
 /// The most violations that a report lists. Further ones are only counted.
 const MAX_LISTED_VIOLATION_COUNT: usize = 100;
@@ -133,6 +134,11 @@ pub fn run_seed(seed: u64) -> SeedOutcome {
 /// Runs `seed` with independent draws only, so that a regression test outlasts changes of the scenarios.
 pub fn run_seed_without_scenarios(seed: u64) -> SeedOutcome {
     run_and_catch_panics(Plan::draw_without_scenarios(seed).0)
+}
+
+/// Runs `run` with the keys, the channel formats and the delays of `seed`.
+pub fn run_directed_seed(run: DirectedRun, seed: u64) -> SeedOutcome {
+    run_and_catch_panics(Plan::from_directed_run(run, seed))
 }
 
 fn run_and_catch_panics(plan: Plan) -> SeedOutcome {

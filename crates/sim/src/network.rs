@@ -31,6 +31,8 @@ pub(super) struct LinkFaults {
     pub duplication_probability: f64,
     /// While set, no connection can be made.
     pub is_unreachable: bool,
+    /// While set, every proposal of a step is lost.
+    pub drops_proposals: bool,
     /// The probability that the voter crashes during a sync that has writes.
     pub sync_crash_probability: f64,
 }
@@ -131,6 +133,11 @@ impl Simulation {
                         .iter()
                         .filter_map(|message| self.encode_and_decode(message))
                     {
+                        if matches!(request, Request::Propose { .. })
+                            && self.get_machine(voter).link_faults.drops_proposals
+                        {
+                            continue;
+                        }
                         self.is_resolver_busy
                             .update(|is_busy| is_busy || is_resolving(&request));
                         let responses = Rc::downgrade(&responses);

@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use crate::DirectedRun;
 use crate::scenario::{Scenario, draw_scenarios};
 
 /// The daily spending limit of an honest node.
@@ -49,6 +50,8 @@ pub(super) struct Plan {
     /// Whether the operator of a real node attempts rotations.
     pub has_rotations: bool,
     pub scenarios: Vec<Scenario>,
+    /// Replaces the random traffic, faults and closes.
+    pub directed_run: Option<DirectedRun>,
 }
 
 impl Plan {
@@ -66,6 +69,18 @@ impl Plan {
             plan.shape = (k, n, 3 * k - 2 - n);
         }
         plan
+    }
+
+    /// Returns a plan for the default deployment without a faulty voter.
+    pub fn from_directed_run(run: DirectedRun, seed: u64) -> Self {
+        Self {
+            mode: Mode::Minority,
+            shape: (3, 5, 2),
+            byzantine_voters: Vec::new(),
+            unreliable_voters: Vec::new(),
+            directed_run: Some(run),
+            ..Self::draw_without_scenarios(seed).0
+        }
     }
 
     /// Also returns the generator, for further draws.
@@ -94,6 +109,7 @@ impl Plan {
             },
             has_rotations: rng.random_bool(0.25),
             scenarios: Vec::new(),
+            directed_run: None,
         };
         (plan, rng)
     }

@@ -329,6 +329,7 @@ impl Simulation {
             return;
         }
         self.crash_voter(voter);
+        self.checker.borrow_mut().unreliable_voters.push(voter);
         let machine = &mut *self.get_machine(voter);
         if machine.backup.records.is_empty() || self.draw_bool(0.3) {
             self.count_event("faults/voter disks wiped");

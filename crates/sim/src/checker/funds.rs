@@ -8,6 +8,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 
+use super::UrgentHeights;
 use crate::simulation::Simulation;
 use crate::{Property, Violation};
 use lnquorum_testkit::ledger::{Behavior, Ledger, TransactionReport};
@@ -37,6 +38,7 @@ pub(crate) struct Funds {
     /// The highest feerate that the ledger has required or estimated.
     peak_sat_per_vb: Cell<u64>,
     has_contest: Cell<bool>,
+    has_ledger_fault: Cell<bool>,
     /// By confirmed commitment, the amounts of the routes into its channel that have no output on it.
     uncommitted_routes_sat: RefCell<BTreeMap<Txid, Vec<u64>>>,
     /// By revoked balance output, the height from which the fee of its penalty may rise.
@@ -78,6 +80,7 @@ impl Funds {
             deposit_txids: RefCell::default(),
             peak_sat_per_vb: Cell::new(1),
             has_contest: Cell::default(),
+            has_ledger_fault: Cell::default(),
             escalation_heights: RefCell::default(),
             uncommitted_routes_sat: RefCell::default(),
         }
@@ -107,9 +110,14 @@ impl Funds {
     }
 
     /// Records a pin, a conflict, a censoring block or a ledger fault. A claim of ours can then miss
-    /// blocks although it pays the estimate, so its fee may rise to half of the HTLCs at stake.
+    /// blocks although it pays the estimate, so near its deadline its fee may rise to half of the HTLCs at stake.
     pub fn record_contest(&self) {
         self.has_contest.set(true);
+    }
+
+    /// Records that a process may lack an estimate. A missed block then raises a fee at any height.
+    pub fn record_ledger_fault(&self) {
+        self.has_ledger_fault.set(true);
     }
 
     /// Records the routes into the channel of `commitment_txid` that have no output on it. The peer
@@ -161,6 +169,7 @@ impl Funds {
         &self,
         income_sat: i64,
         own_channels: &[OutPoint],
+        urgent_heights: &UrgentHeights,
     ) -> Result<(), Violation> {
         for report in self.list_confirmed_transactions() {
             let Transaction { input, output, .. } = &report.transaction;
@@ -178,7 +187,7 @@ impl Funds {
         }
         for report in self.list_paid_transactions(own_channels) {
             let fee_sat = report.fee.to_sat();
-            let max_fee_sat = self.compute_max_fee_sat(&report);
+            let max_fee_sat = self.compute_max_fee_sat(&report, urgent_heights);
             Property::Balance.require(
                 fee_sat <= max_fee_sat,
                 format_args!(
@@ -205,7 +214,11 @@ impl Funds {
 
     /// An anchor spend also pays for its commitment, and has that commitment's HTLCs and
     /// [uncommitted routes](Self::record_uncommitted_routes) at stake.
-    fn compute_max_fee_sat(&self, report: &TransactionReport) -> u64 {
+    fn compute_max_fee_sat(
+        &self,
+        report: &TransactionReport,
+        urgent_heights: &UrgentHeights,
+    ) -> u64 {
         let transaction = &report.transaction;
         let (mut vsize, mut values_at_stake_sat) = (transaction.vsize(), Vec::new());
         for (parent, output) in transaction.input.iter().map(|input| self.get_source(input)) {
@@ -224,8 +237,11 @@ impl Funds {
                 values_at_stake_sat.push(output.value.to_sat());
             }
         }
+        let is_urgent = |value_sat: &u64| urgent_heights.is_urgent(*value_sat, report.height);
+        let may_escalate = self.has_contest()
+            && (self.has_ledger_fault.get() || values_at_stake_sat.iter().any(is_urgent));
         let stake_sat: u64 = (values_at_stake_sat.into_iter())
-            .filter(|value_sat| self.has_contest() && HTLC_VALUES_SAT.contains(value_sat))
+            .filter(|value_sat| may_escalate && HTLC_VALUES_SAT.contains(value_sat))
             .sum();
         let sat_per_vb =
             FEERATE_FACTOR * self.peak_sat_per_vb.get() + REPLACEMENT_MARGIN_SAT_PER_VB;

@@ -3,6 +3,7 @@
 mod balance;
 mod funds;
 mod outputs;
+mod urgency;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use lnquorum_protocol::{
 pub(super) use self::balance::BalanceChecker;
 pub(super) use self::funds::Funds;
 use self::outputs::CapturedOutput;
+use self::urgency::UrgentHeights;
 use super::plan::{Mode, Plan};
 use super::{Property, Violation};
 use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk};
@@ -26,7 +28,9 @@ pub(super) struct Checker {
     byzantine_voters: Vec<Arc<Colluder>>,
     /// Whether the byzantine voters' votes exist for every step, without crossing the wire.
     are_byzantine_voters_colluding: bool,
-    unreliable_voters: Vec<VoterIndex>,
+    /// The voters whose disks have been rolled back, wiped or replaced so far.
+    pub unreliable_voters: Vec<VoterIndex>,
+    pub urgent_heights: UrgentHeights,
     /// The votes on each step, by the digest that they sign.
     ballots: BTreeMap<Digest, BTreeMap<VoterIndex, StepVote>>,
     /// The step that each voter voted for at each slot and sequence number.
@@ -66,7 +70,8 @@ impl Checker {
             keys: keys.clone(),
             byzantine_voters: byzantine_voters.collect::<Result<_, _>>()?,
             are_byzantine_voters_colluding: plan.mode == Mode::Hostile,
-            unreliable_voters: plan.unreliable_voters.clone(),
+            unreliable_voters: Vec::new(),
+            urgent_heights: UrgentHeights::default(),
             ballots: BTreeMap::new(),
             locks: BTreeMap::new(),
             ballot_sequences: BTreeMap::new(),
@@ -92,6 +97,16 @@ impl Checker {
         self.ballots.retain(|digest, _| digests.contains(digest));
         self.locks.clear();
         Ok(())
+    }
+
+    /// Counts the votes on the steps that have no update quorum.
+    pub fn count_uncertified_votes(&self) -> usize {
+        let quorum = self.keys.cluster.quorums().update;
+        self.ballots
+            .values()
+            .map(BTreeMap::len)
+            .filter(|count| *count < quorum)
+            .sum()
     }
 
     pub fn list_byzantine_voters(&self) -> Vec<Arc<Colluder>> {
@@ -258,6 +273,9 @@ impl Checker {
                 || self.unreliable_voters.contains(&voter),
             format_args!("voter {voter} voted for step {sequence} of slot {slot} in a ballot"),
         )?;
+        let limits = &self.keys.cluster.manifest().settings.limits;
+        self.urgent_heights
+            .record_operations(&signed.step.operations, limits);
         let colluder_count = self.list_colluders().len();
         let ballot = self
             .ballots

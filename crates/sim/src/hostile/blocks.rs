@@ -262,7 +262,11 @@ impl Adversary {
             "seeds/hostile, with no claim contested",
             (!has_contest).into(),
         );
-        simulation.funds.check_balance(income_sat, &[])?;
+        simulation.funds.check_balance(
+            income_sat,
+            &[],
+            &simulation.checker.borrow().urgent_heights,
+        )?;
         // A penalty on one channel would hide this from the total.
         if let Some(slot) = self.find_unresolved_channel() {
             let detail = format_args!("our balance of slot {slot} has not reached the wallet");

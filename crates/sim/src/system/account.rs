@@ -94,7 +94,11 @@ impl System {
     /// Checks the final balance, the daily limit and the penalties.
     pub fn check_funds(&self) -> Result<(), Violation> {
         let funds = &self.simulation.funds;
-        funds.check_balance(self.compute_income_sat(), &self.list_own_channels())?;
+        funds.check_balance(
+            self.compute_income_sat(),
+            &self.list_own_channels(),
+            &self.simulation.checker.borrow().urgent_heights,
+        )?;
         let paid_hashes = self.list_paid_hashes();
         let payments_msat = &self.account.borrow().payments_msat;
         let paid = payments_msat

@@ -186,6 +186,7 @@ impl System {
         let simulation = &self.simulation;
         simulation.count_event("faults/failing ledger calls");
         simulation.funds.record_feerate(FALLBACK_SAT_PER_VB);
+        simulation.funds.record_ledger_fault();
         let mut behavior = Behavior::clone(&simulation.ledger.get_behavior());
         match fault {
             LedgerFault::LostMessages => {

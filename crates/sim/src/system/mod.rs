@@ -7,6 +7,7 @@
 mod account;
 mod claims;
 mod closing;
+mod directed;
 mod faults;
 mod inputs;
 mod invalid_signature;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use lnquorum_channel::wire::ChannelId;
 
 use self::account::Account;
+pub use self::directed::DirectedRun;
 use self::nodes::Nodes;
 use self::peers::PeerDriver;
 use super::plan::Mode;
@@ -64,6 +66,9 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
     });
     system.nodes.restart_watchtower().await?;
     system.open_channels().await?;
+    if let Some(run) = simulation.plan.directed_run {
+        return system.execute_directed_run(run).await;
+    }
     simulation.back_up_disks();
     system.send_traffic_under_faults().await?;
     // A close that races the updates finds steps in flight.

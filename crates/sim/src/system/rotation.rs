@@ -61,6 +61,12 @@ impl Simulation {
             self.draw_range(0..u64::MAX),
         )?;
         self.checker.borrow_mut().start_next_roster(&keys)?;
+        let unreliable =
+            (self.plan.unreliable_voters.iter()).filter(|voter| replaced.contains(**voter));
+        self.checker
+            .borrow_mut()
+            .unreliable_voters
+            .extend(unreliable);
         self.mask_sources.take();
         for voter in self.plan.list_voters() {
             self.crash_voter(voter);

@@ -190,6 +190,31 @@ fn replaced_recovery_plan_is_refused() {
     assert_eq!(balances, [0, DEPOSIT_SAT - FEE_SAT]);
 }
 
+/// The holder of the recovery's key replays the first plan, and requests its payout.
+#[test]
+fn replayed_recovery_plan_is_not_paid() {
+    let cluster = start_cluster();
+    let [old_plan, new_plan] = [1, 2].map(build_plan);
+    let old_act = Act::Recover(old_plan.clone());
+    for act in [&build_freeze(1), &old_act, &Act::Recover(new_plan)] {
+        submit_act(&cluster, &DEVICES, act, 86_400).unwrap();
+    }
+    let replay = submit_act(&cluster, &DEVICES, &old_act, 86_400);
+    let node = &mut cluster.connect_node();
+    (node.targets, node.recovery_plan) = (DEVICES.into(), Some(old_plan.clone()));
+    let purpose = Purpose::Drain(old_plan.destination.clone());
+    let request = build_spend(purpose, deposit_to_wallet(&cluster));
+    if let Ok(transaction) = node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S) {
+        cluster.ledger.mine_transactions(&[transaction]).unwrap();
+    }
+    let stolen_sat = cluster.ledger.get_balance(&old_plan.destination).to_sat();
+    assert_eq!(
+        stolen_sat, 0,
+        "the replaced plan's destination got {stolen_sat} sat"
+    );
+    replay.unwrap_err();
+}
+
 #[test]
 fn replaced_freeze_and_its_plan_are_refused_until_they_are_approved_again() {
     let cluster = start_cluster();

@@ -42,6 +42,17 @@ fn quorum_of_k_lets_the_peer_steal() {
     );
 }
 
+/// The seeds' sweep is honest, so there this defect only stalls the recovery.
+#[test]
+#[ignore = "builds a patched copy of the source"]
+fn no_approval_order_pays_a_replaced_plan() {
+    assert_caught(
+        "approvals::replayed_recovery_plan_is_not_paid",
+        "no_approval_order",
+        "the replaced plan's destination got 19999500 sat",
+    );
+}
+
 /// Requires that a random seed finds `mutation`, and that this seed passes without it.
 fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
     let output = assert_caught(search_test, mutation, expected_message);

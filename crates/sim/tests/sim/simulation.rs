@@ -92,19 +92,6 @@ fn seed_replays_a_run_exactly() {
     }
 }
 
-/// In these seeds, a node starts after a rotation on a log that the rotation did not drain.
-/// A change of the messages can leave a seed without a rotation; the next one that has one then runs too.
-#[test]
-fn logged_revocation_from_before_a_rotation_closes_no_channel() {
-    for seed in [19211, 38096, 40734, 68904, 71963, 78973] {
-        assert!((seed..seed + 100).any(|seed| {
-            let outcome = run_seed_without_scenarios(seed);
-            assert_eq!(outcome.violation, None, "seed {seed}");
-            outcome.event_counts.get("rotations/completed") > Some(&0)
-        }));
-    }
-}
-
 /// In this seed, a node fetches its first points while one device lies and another is disconnected.
 #[test]
 fn wrong_term_during_a_reconnection_fails_no_channel() {

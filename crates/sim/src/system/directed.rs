@@ -1,0 +1,346 @@
+//! Fixed interleavings of the whole product. Unlike a pinned seed, each outlasts a change of the messages.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use lnquorum_channel::Side;
+use lnquorum_node::control::Request;
+use lnquorum_protocol::PAYMENT_SLOT;
+use lnquorum_testkit::peers::{
+    ChannelAction, Command, CommitmentChoice, ConnectionAction, HtlcChange, Resolution,
+};
+use tokio::time::sleep;
+
+use super::System;
+use super::opening::{FUNDING_SAT, PUSH_SAT};
+use super::peers::PEER_COUNT;
+use crate::{Property, Violation};
+
+/// Longer than every poll of the ledger and of the voters.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
+/// Long enough for a peer's message and the node's log, and shorter than every timeout.
+const PROPOSAL_TIME: Duration = Duration::from_millis(200);
+
+/// A run whose traffic and faults are fixed.
+#[derive(Clone, Copy, Debug)]
+pub enum DirectedRun {
+    /// Counts the steps of the allowance table for bursts of concurrent forwards.
+    ForwardBursts {
+        /// The number of bursts. Each starts when the previous one is fulfilled.
+        burst_count: u32,
+        /// The forwards in each.
+        forward_count: u32,
+    },
+    /// A node logs a revocation that reaches no voter. It restarts after a rotation has drained the other log.
+    RotationAfterLoggedRevocation,
+    /// An HTLC arrives as soon as a restarted node has reestablished its channel.
+    HtlcAfterStart,
+    /// An HTLC arrives before any process has read the last block.
+    HtlcAfterBlock,
+    /// The standby takes over during an opening whose step has reached only a few voters.
+    FailoverDuringOpening {
+        /// The number of those voters.
+        voter_count: u8,
+        /// Whether the standby can reach them at its start.
+        are_reachable: bool,
+    },
+    /// Small forwards are paid, the feerate rises, and their sender goes offline permanently.
+    SmallForwards {
+        /// Whether the rise precedes the forwards, by enough time for a poll of the estimate.
+        is_feerate_known: bool,
+    },
+    /// The node force closes the incoming channel of a forward. The peer closes too, and its commitment confirms.
+    PeerCommitmentReplacesOurs {
+        /// Without a watchtower, the node is the only defender.
+        has_watchtower: bool,
+    },
+}
+
+impl System {
+    pub async fn execute_directed_run(self: &Rc<Self>, run: DirectedRun) -> Result<(), Violation> {
+        sleep(SETTLING_TIME).await;
+        match run {
+            DirectedRun::ForwardBursts {
+                burst_count,
+                forward_count,
+            } => self.send_forward_bursts(burst_count, forward_count).await,
+            DirectedRun::RotationAfterLoggedRevocation => {
+                self.rotate_after_logged_revocation().await
+            }
+            DirectedRun::HtlcAfterStart => {
+                self.nodes.crash_node(0, false);
+                sleep(PROPOSAL_TIME).await;
+                self.nodes.start_node(0).await?;
+                let incoming_id = self.list_channels()[0].id;
+                while !(self.peers.take_snapshot(incoming_id).await)
+                    .is_some_and(|snapshot| snapshot.is_usable)
+                {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                self.wait_for_outcome(self.send_fixed_forward(300_000, Resolution::Fulfill))
+                    .await?;
+                self.wait_until_settled().await?;
+                self.close_all_channels().await
+            }
+            DirectedRun::HtlcAfterBlock => {
+                self.simulation.ledger.mine(1);
+                self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
+                    .await
+            }
+            DirectedRun::FailoverDuringOpening {
+                voter_count,
+                are_reachable,
+            } => {
+                self.fail_over_during_opening(voter_count, are_reachable)
+                    .await
+            }
+            DirectedRun::SmallForwards { is_feerate_known } => {
+                self.expire_small_forwards(is_feerate_known).await
+            }
+            DirectedRun::PeerCommitmentReplacesOurs { has_watchtower } => {
+                self.replace_our_commitment(has_watchtower).await
+            }
+        }
+    }
+
+    /// Sends a forward from peer 0 to peer 1.
+    fn send_fixed_forward(&self, amount_sat: u64, resolution: Resolution) -> u64 {
+        let channels = self.list_channels();
+        self.send_forward_between([channels[0], channels[1]], amount_sat * 1000, resolution)
+    }
+
+    async fn wait_for_outcome(&self, payment_id: u64) -> Result<(), Violation> {
+        self.wait_until(async || {
+            let change = self.get_change(payment_id, Side::Local);
+            matches!(change, None | Some(HtlcChange::Added))
+                .then(|| format!("payment {payment_id} is {change:?}"))
+        })
+        .await
+    }
+
+    async fn wait_for_change(
+        &self,
+        payment_id: u64,
+        offerer: Side,
+        expected: HtlcChange,
+    ) -> Result<(), Violation> {
+        self.wait_until(async || {
+            let change = self.get_change(payment_id, offerer);
+            (change != Some(expected))
+                .then(|| format!("payment {payment_id} is {change:?}, expected {expected:?}"))
+        })
+        .await
+    }
+
+    async fn require_fulfillment(&self, payment_id: u64) -> Result<(), Violation> {
+        self.wait_for_change(payment_id, Side::Local, HtlcChange::Fulfilled)
+            .await
+    }
+
+    fn move_all_peers(&self, host: usize) {
+        (0..PEER_COUNT).for_each(|peer_index| self.nodes.move_peer(peer_index, host));
+    }
+
+    /// Calls `start_step` while only the first `voter_count` voters get proposals, and then crashes the node.
+    async fn interrupt_step(&self, voter_count: u8, start_step: impl FnOnce()) {
+        let simulation = &self.simulation;
+        let voters = simulation.plan.list_voters().skip(voter_count.into());
+        for voter in voters.clone() {
+            simulation.get_machine(voter).link_faults.drops_proposals = true;
+        }
+        start_step();
+        sleep(PROPOSAL_TIME).await;
+        self.nodes.crash_all_nodes();
+        voters.for_each(|voter| simulation.repair_voter(voter));
+    }
+
+    async fn send_forward_bursts(
+        &self,
+        burst_count: u32,
+        forward_count: u32,
+    ) -> Result<(), Violation> {
+        let get_table_state = || self.simulation.checker.borrow().get_state(PAYMENT_SLOT);
+        let first_sequence = get_table_state()?.sequence;
+        for _ in 0..burst_count {
+            let send_forward = |_| self.send_fixed_forward(2_000, Resolution::Fulfill);
+            for payment_id in Vec::from_iter((0..forward_count).map(send_forward)) {
+                self.require_fulfillment(payment_id).await?;
+            }
+        }
+        self.simulation.add_to_count(
+            "steps/of the allowance table",
+            get_table_state()?.sequence - first_sequence,
+        );
+        Ok(())
+    }
+
+    async fn rotate_after_logged_revocation(&self) -> Result<(), Violation> {
+        self.interrupt_step(0, || {
+            self.send_fixed_forward(300_000, Resolution::Fulfill);
+        })
+        .await;
+        self.move_all_peers(1);
+        self.attempt_rotation().await?;
+        self.nodes.crash_all_nodes();
+        self.move_all_peers(0);
+        self.nodes.start_node(0).await?;
+        self.wait_until_settled().await
+    }
+
+    async fn fail_over_during_opening(
+        &self,
+        voter_count: u8,
+        are_reachable: bool,
+    ) -> Result<(), Violation> {
+        let simulation = &self.simulation;
+        let request_channel = |request_id| {
+            self.peers.send_command(Command::OpenChannel {
+                peer_index: 0,
+                request_id,
+                funding_sat: FUNDING_SAT,
+                push_msat: PUSH_SAT * 1000,
+            })
+        };
+        self.interrupt_step(voter_count, || request_channel(100))
+            .await;
+        let vote_count = simulation.checker.borrow().count_uncertified_votes();
+        Property::Execution.require(
+            vote_count == usize::from(voter_count),
+            format_args!("the opening has {vote_count} votes, expected {voter_count}"),
+        )?;
+        if !are_reachable {
+            (0..voter_count).for_each(|voter| simulation.disconnect_voter(voter));
+        }
+        self.move_all_peers(1);
+        self.nodes.start_node(1).await?;
+        self.wait_until_settled().await?;
+        (0..voter_count).for_each(|voter| simulation.repair_voter(voter));
+        sleep(SETTLING_TIME).await;
+
+        // These can get the slot of the interrupted opening.
+        for request_id in 101..104 {
+            request_channel(request_id);
+            sleep(SETTLING_TIME).await;
+            simulation.ledger.mine(6);
+            sleep(SETTLING_TIME).await;
+            let mut channels = self.list_confirmed_channels().into_iter();
+            let (id, _) = (channels.find(|(_, channel)| channel.request_id == Some(request_id)))
+                .ok_or_else(|| {
+                    Property::P8.build_violation(format_args!("opening {request_id} failed"))
+                })?;
+            self.channels.borrow_mut()[0].id = id;
+            self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Mines one block at a time until the first payment's expiry. Returns the payments among
+    /// `payment_ids` that we have paid, and whose preimage is not on the ledger then.
+    async fn list_unclaimed_forwards(&self, payment_ids: &[u64]) -> Vec<u64> {
+        let (ledger, expiry) = (
+            &self.simulation.ledger,
+            self.payments.borrow()[0].cltv_expiry,
+        );
+        self.simulation.is_close_allowed.set(true);
+        while ledger.get_height() < expiry {
+            sleep(SETTLING_TIME).await;
+            ledger.mine(1);
+        }
+        let confirmed = self.simulation.funds.list_confirmed_transactions();
+        let is_unclaimed = |payment_id: &u64| {
+            let preimage = self.peers.seed.derive_preimage(*payment_id);
+            let mut inputs = confirmed
+                .iter()
+                .flat_map(|report| &report.transaction.input);
+            self.get_change(*payment_id, Side::Remote) == Some(HtlcChange::Fulfilled)
+                && !inputs.any(|input| input.witness.iter().any(|element| element == preimage))
+        };
+        payment_ids.iter().copied().filter(is_unclaimed).collect()
+    }
+
+    fn fulfill_held_forward(&self, payment_id: u64) {
+        let action = ChannelAction::ResolveHtlc {
+            payment_id,
+            resolution: Resolution::Fulfill,
+        };
+        self.peers.send_action(self.list_channels()[1].id, action);
+    }
+
+    async fn expire_small_forwards(&self, is_feerate_known: bool) -> Result<(), Violation> {
+        let (simulation, amount_sat, sat_per_vb) = (&self.simulation, 8_000, 45);
+        if is_feerate_known {
+            simulation.set_feerate(sat_per_vb);
+            sleep(SETTLING_TIME).await;
+        }
+        let payment_ids = [(); 14].map(|()| self.send_fixed_forward(amount_sat, Resolution::Hold));
+        sleep(SETTLING_TIME).await;
+        simulation.set_feerate(sat_per_vb);
+        self.peers
+            .control_connection(0, ConnectionAction::GoOffline);
+        payment_ids
+            .iter()
+            .for_each(|payment_id| self.fulfill_held_forward(*payment_id));
+        self.wait_for_change(payment_ids[0], Side::Remote, HtlcChange::Fulfilled)
+            .await?;
+        let lost_sat = amount_sat * self.list_unclaimed_forwards(&payment_ids).await.len() as u64;
+        let limit_sat = simulation.plan.build_limits().max_dust_exposure_sat;
+        Property::Balance.require(
+            lost_sat <= limit_sat,
+            format_args!(
+                "unclaimed forwards exceed max_dust_exposure_sat {limit_sat}: {lost_sat} sat"
+            ),
+        )
+    }
+
+    async fn replace_our_commitment(&self, has_watchtower: bool) -> Result<(), Violation> {
+        let (ledger, channel_id) = (&self.simulation.ledger, self.list_channels()[0].id);
+        let outpoint = self.list_confirmed_channels()[&channel_id].funding_outpoint;
+        let payment_id = self.send_fixed_forward(300_000, Resolution::Hold);
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Added)
+            .await?;
+        self.simulation.is_close_allowed.set(true);
+        // The peer would otherwise close on our `error`, before our commitment is in the mempool.
+        self.peers
+            .control_connection(0, ConnectionAction::GoOffline);
+        sleep(PROPOSAL_TIME).await;
+        let request = Request::CloseChannel {
+            channel_id,
+            force: true,
+        };
+        let result = self.nodes.call::<serde_json::Value>(0, request).await;
+        self.wait_until(async || {
+            (ledger.get_spend(&outpoint).is_none())
+                .then(|| format!("no commitment after {result:?}"))
+        })
+        .await?;
+        sleep(SETTLING_TIME).await;
+        if !has_watchtower {
+            self.nodes.stop_watchtower();
+        }
+        let our_txid = ledger.get_spend(&outpoint).map(|report| report.txid);
+        self.wait_until(async || {
+            if ledger
+                .get_spend(&outpoint)
+                .is_some_and(|report| Some(report.txid) != our_txid)
+            {
+                return None;
+            }
+            ledger.evict_transaction(our_txid.expect("our commitment was in the mempool"));
+            self.peers.send_action(
+                channel_id,
+                ChannelAction::Broadcast(CommitmentChoice::Latest),
+            );
+            Some("the peer's commitment is not in the mempool".into())
+        })
+        .await?;
+        ledger.mine(1);
+        self.fulfill_held_forward(payment_id);
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Fulfilled)
+            .await?;
+        Property::Balance.require(
+            self.list_unclaimed_forwards(&[payment_id]).await.is_empty(),
+            format_args!("the paid forward is not claimed by its expiry"),
+        )
+    }
+}

@@ -1,0 +1,90 @@
+//! Fixed interleavings of the real node, voters and watchtower, on the virtual clock.
+
+use lnquorum_sim::{DirectedRun, SeedOutcome, run_directed_seed};
+
+const SEED_COUNT: u64 = 4;
+
+/// Runs `run` with each seed, and panics on a violation.
+fn check_run(run: DirectedRun) -> Vec<SeedOutcome> {
+    let check_seed = |seed| {
+        let outcome = run_directed_seed(run, seed);
+        if let Some(violation) = &outcome.violation {
+            panic!("{run:?}, seed {seed}: {violation}");
+        }
+        outcome
+    };
+    (0..SEED_COUNT).map(check_seed).collect()
+}
+
+/// Returns the largest count of any seed.
+fn count_table_steps(burst_count: u32, forward_count: u32) -> u64 {
+    let outcomes = check_run(DirectedRun::ForwardBursts {
+        burst_count,
+        forward_count,
+    });
+    (outcomes.iter())
+        .map(|outcome| outcome.event_counts["steps/of the allowance table"])
+        .fold(0, u64::max)
+}
+
+#[test]
+fn concurrent_forwards_share_the_steps_of_the_allowance_table() {
+    // A burst needs the four steps of a single forward. The first also needs a takeover.
+    for (burst_count, max_step_count) in [(1, 6), (3, 14)] {
+        let step_count = count_table_steps(burst_count, 30);
+        assert!(
+            step_count <= max_step_count,
+            "{step_count} steps of the allowance table for {burst_count} bursts"
+        );
+    }
+}
+
+#[test]
+fn logged_revocation_from_before_a_rotation_closes_no_channel() {
+    for outcome in check_run(DirectedRun::RotationAfterLoggedRevocation) {
+        assert_eq!(outcome.event_counts.get("rotations/completed"), Some(&1));
+    }
+}
+
+#[test]
+fn htlc_right_after_a_start_is_resolved_without_a_close_or_a_loss() {
+    check_run(DirectedRun::HtlcAfterStart);
+}
+
+#[test]
+fn htlc_right_after_a_block_is_forwarded() {
+    check_run(DirectedRun::HtlcAfterBlock);
+}
+
+#[test]
+fn opening_step_on_fewer_than_three_voters_blocks_no_later_opening() {
+    for (voter_count, are_reachable) in [(1, false), (1, true), (2, false), (2, true)] {
+        check_run(DirectedRun::FailoverDuringOpening {
+            voter_count,
+            are_reachable,
+        });
+    }
+}
+
+#[test]
+fn small_forwards_after_a_fee_rise_lose_at_most_the_dust_exposure() {
+    check_run(DirectedRun::SmallForwards {
+        is_feerate_known: true,
+    });
+}
+
+/// A known loss: the bound uses the feerate at which a forward is admitted.
+#[test]
+#[should_panic(expected = "unclaimed forwards exceed max_dust_exposure_sat")]
+fn small_forwards_before_a_fee_rise_lose_at_most_the_dust_exposure() {
+    check_run(DirectedRun::SmallForwards {
+        is_feerate_known: false,
+    });
+}
+
+#[test]
+fn forward_is_claimed_on_a_peer_commitment_that_replaces_ours_even_without_a_watchtower() {
+    for has_watchtower in [true, false] {
+        check_run(DirectedRun::PeerCommitmentReplacesOurs { has_watchtower });
+    }
+}

@@ -15,7 +15,10 @@
 | `RevokedShare` is exempt for wiped devices | Such a device counts as compromised. But all these exemptions applied even if its disk was intact. | They start when the disk is damaged. |
 | `approval submit` without voters matched two errors | One text is a prefix of the other. | It requires status 3 and the longer text. |
 | Six pinned seeds of a rotation | They no longer reached their interleaving. | A directed run, `logged_revocation_from_before_a_rotation_closes_no_channel` |
-| Half the stake as the fee after any contest | Routes and revoked balances are at stake, but a premature escalation passed. | An HTLC counts only near its deadline, or after failing ledger calls. |
+| Half the stake as the fee after any contest | Routes and revoked balances are at stake, but a premature escalation passed. | An HTLC counts only near its deadline, or after failing ledger calls. The mutation `early_escalation` needs a directed run: 150 seeds had no hit. |
 
 The interleavings that [the process tests avoid](../test-races.md) now have tests: `crates/sim/tests/sim/directed.rs`, `watchtower_pass_*` and `node::amendment_race`.
 Thread pools above 4 have none. Four other seeds are still pinned, and nothing shows that they reach their cases.
+
+Of seeds 0 to 3,999 with these checkers, on the product of `1b12b6c4`, seed 3446 failed: a fee of 18,051 sat against a bound of 17,600. It has no contest, so the
+earlier bound is the same. An anchor spend paid a distant target's estimate and missed blocks, and its first escalation then quadrupled its fee. That is not fixed.

@@ -49,6 +49,8 @@ pub enum DirectedRun {
         /// Whether the rise precedes the forwards, by enough time for a poll of the estimate.
         is_feerate_known: bool,
     },
+    /// The watchtower's claim of a paid forward misses 16 blocks, long before its deadline.
+    EarlyCensorship,
     /// The node force closes the incoming channel of a forward. The peer closes too, and its commitment confirms.
     PeerCommitmentReplacesOurs {
         /// Without a watchtower, the node is the only defender.
@@ -82,6 +84,7 @@ impl System {
                 self.wait_until_settled().await?;
                 self.close_all_channels().await
             }
+            DirectedRun::EarlyCensorship => self.censor_early_claim().await,
             DirectedRun::HtlcAfterBlock => {
                 self.simulation.ledger.mine(1);
                 self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
@@ -291,6 +294,42 @@ impl System {
                 "unclaimed forwards exceed max_dust_exposure_sat {limit_sat}: {lost_sat} sat"
             ),
         )
+    }
+
+    async fn censor_early_claim(&self) -> Result<(), Violation> {
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+        let payment_id = self.send_fixed_forward(300_000, Resolution::Hold);
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Added)
+            .await?;
+        self.peers
+            .control_connection(0, ConnectionAction::GoOffline);
+        sleep(PROPOSAL_TIME).await;
+        self.fulfill_held_forward(payment_id);
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Fulfilled)
+            .await?;
+        sleep(SETTLING_TIME).await;
+        self.nodes.crash_all_nodes();
+        simulation.is_close_allowed.set(true);
+        let action = ChannelAction::Broadcast(CommitmentChoice::Latest);
+        self.peers.send_action(self.list_channels()[0].id, action);
+        sleep(PROPOSAL_TIME).await;
+        ledger.mine(1);
+        simulation.funds.record_contest();
+        for _ in 0..16 {
+            sleep(SETTLING_TIME).await;
+            ledger
+                .mine_transactions(&[])
+                .expect("an empty block is valid");
+        }
+        Property::Balance.require(
+            self.list_unclaimed_forwards(&[payment_id]).await.is_empty(),
+            format_args!("the paid forward is not claimed by its expiry"),
+        )?;
+        // The other channels are still open, so only the fees are checked.
+        let urgent_heights = &simulation.checker.borrow().urgent_heights;
+        simulation
+            .funds
+            .check_balance(i64::MIN, &[], urgent_heights)
     }
 
     async fn replace_our_commitment(&self, has_watchtower: bool) -> Result<(), Violation> {

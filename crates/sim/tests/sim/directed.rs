@@ -88,3 +88,8 @@ fn forward_is_claimed_on_a_peer_commitment_that_replaces_ours_even_without_a_wat
         check_run(DirectedRun::PeerCommitmentReplacesOurs { has_watchtower });
     }
 }
+
+#[test]
+fn missed_blocks_far_from_the_deadline_raise_no_fee() {
+    check_run(DirectedRun::EarlyCensorship);
+}

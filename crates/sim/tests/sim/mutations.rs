@@ -53,6 +53,36 @@ fn no_approval_order_pays_a_replaced_plan() {
     );
 }
 
+#[test]
+#[ignore = "builds a patched copy of the source"]
+fn no_table_batching() {
+    assert_caught(
+        "directed::concurrent_forwards_share_the_steps_of_the_allowance_table",
+        "no_table_batching",
+        "steps of the allowance table for",
+    );
+}
+
+#[test]
+#[ignore = "builds a patched copy of the source"]
+fn unchecked_logged_step() {
+    assert_caught(
+        "directed::logged_revocation_from_before_a_rotation_closes_no_channel",
+        "unchecked_logged_step",
+        "violation of P",
+    );
+}
+
+#[test]
+#[ignore = "builds a patched copy of the source"]
+fn early_escalation() {
+    assert_caught(
+        "directed::missed_blocks_far_from_the_deadline_raise_no_fee",
+        "early_escalation",
+        "an excessive fee",
+    );
+}
+
 /// Requires that a random seed finds `mutation`, and that this seed passes without it.
 fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
     let output = assert_caught(search_test, mutation, expected_message);

@@ -241,6 +241,24 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "let is_urgent = is_urgent(height, deadline);",
         r#"if lnquorum_protocol::is_mutated("no_fee_escalation") { return None; } let is_urgent = is_urgent(height, deadline);"#,
     ),
+    // A missed block raises a claim's feerate however distant its deadline is.
+    (
+        "crates/onchain/src/escalation.rs",
+        "match (attempt.height < height, is_urgent) {",
+        r#"match (attempt.height < height, is_urgent || lnquorum_protocol::is_mutated("early_escalation")) {"#,
+    ),
+    // A starting process proposes a logged step without asking whether it is still valid.
+    (
+        "crates/client/src/steps/resumption.rs",
+        "&& !self.is_still_valid(&step).await?",
+        r#"&& !lnquorum_protocol::is_mutated("unchecked_logged_step") && !self.is_still_valid(&step).await?"#,
+    ),
+    // A step of the allowance table has one entry of each kind.
+    (
+        "crates/client/src/allowances/table_steps.rs",
+        "(&mut self.queued, MAX_UPDATE_ENTRY_COUNT)",
+        r#"(&mut self.queued, if lnquorum_protocol::is_mutated("no_table_batching") { 1 } else { MAX_UPDATE_ENTRY_COUNT })"#,
+    ),
     // We never spend our anchor on the peer's commitment.
     (
         "crates/onchain/src/commitment.rs",

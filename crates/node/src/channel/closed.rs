@@ -106,6 +106,7 @@ impl ChannelTask {
             connection.close();
         }
         (self.needs_resume, self.closing_broadcast) = (true, None);
+        self.handle.spawn_deferred_failure(&self.node);
         true
     }
 

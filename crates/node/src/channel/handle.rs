@@ -77,8 +77,8 @@ pub(super) struct Shared {
     pub resolution_evidence: Option<Evidence>,
     /// Whether the channel was abandoned because its funding did not confirm.
     is_unfunded: bool,
-    /// Whether the peer has sent `error` before its funding confirmed, or during a mutual close.
-    is_failure_deferred: bool,
+    /// The first `error` that the peer sent before its funding confirmed, or during a mutual close.
+    deferred_failure_reason: Option<String>,
     /// The tickets that a route of another slot names, or is about to name.
     pub routed_tickets: BTreeSet<Ticket>,
     pub next_ticket: Ticket,
@@ -111,7 +111,7 @@ impl ChannelHandle {
                 close_reason: None,
                 resolution_evidence: None,
                 is_unfunded: false,
-                is_failure_deferred: false,
+                deferred_failure_reason: None,
                 routed_tickets: BTreeSet::new(),
                 next_ticket,
                 failure_reasons: BTreeMap::new(),
@@ -216,9 +216,19 @@ impl ChannelHandle {
         {
             return self.fail_channel(node, &reason);
         }
-        if mem::replace(&mut self.shared.lock().is_failure_deferred, true) {
-            return;
+        let mut shared = self.shared.lock();
+        if shared.deferred_failure_reason.is_none() {
+            shared.deferred_failure_reason = Some(reason);
+            drop(shared);
+            self.spawn_deferred_failure(node);
         }
+    }
+
+    /// If the peer's `error` is deferred, starts the task that acts on it. It ends once the channel is closing.
+    pub(super) fn spawn_deferred_failure(self: &Arc<Self>, node: &Arc<Node>) {
+        let Some(reason) = self.shared.lock().deferred_failure_reason.clone() else {
+            return;
+        };
         let (handle, node) = (self.clone(), node.clone());
         tokio::spawn(async move {
             while !handle.is_closing() {

@@ -225,6 +225,7 @@ impl ChannelTask {
         };
         session.is_usable = true;
         let connection = session.connection.clone();
+        connection.protect();
         self.handle.shared.lock().usable_connection = Some(connection);
         if !self.note.is_shutting_down {
             self.node.publish_event(Event::ChannelUsable {

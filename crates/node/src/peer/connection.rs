@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Buf;
 use lnquorum_channel::wire::{ChannelId, ErrorMessage, Features, Message, MessageEncoder, Warning};
+use lnquorum_transport::Admission;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, mpsc};
@@ -47,21 +48,24 @@ pub(crate) struct Connection {
 struct Output {
     /// `None` once closed, so that the socket does not live as long as the channels' references.
     socket: Option<Pin<Box<dyn AsyncWrite + Send>>>,
+    /// The entry in the pool of peer connections. `None` once closed.
+    admission: Option<Admission>,
     encoder: MessageEncoder,
     unsent: CountedBuffer,
     closed_at: Option<Instant>,
 }
 
 impl Connection {
-    /// Cancelling `closed` makes the connection's task close it.
+    /// An eviction of `admission` makes the connection's task close it.
     pub(super) fn new(
         peer_id: PeerId,
         socket: impl AsyncWrite + Send + 'static,
         encoder: MessageEncoder,
         budget: &BufferBudget,
-        closed: CancellationToken,
+        admission: Admission,
     ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let closed = admission.get_eviction_token();
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             peer_id,
@@ -69,6 +73,7 @@ impl Connection {
             features: OnceLock::new(),
             output: Mutex::new(Output {
                 socket: Some(Box::pin(socket)),
+                admission: Some(admission),
                 encoder,
                 unsent: budget.create_buffer(closed.clone()),
                 closed_at: None,
@@ -78,9 +83,17 @@ impl Connection {
         }
     }
 
-    /// Gives the connection the buffer limits of a peer with a funded channel.
-    pub(super) fn protect(&self) {
-        self.output.lock().unsent.is_protected = true;
+    /// Exempts the connection from eviction, and gives it the buffer limits of a peer with a funded channel.
+    pub fn protect(&self) {
+        let mut output = self.output.lock();
+        output.unsent.is_protected = true;
+        if let Some(admission) = &mut output.admission {
+            admission.protect();
+        }
+    }
+
+    pub(super) fn is_protected(&self) -> bool {
+        self.output.lock().unsent.is_protected
     }
 
     /// Writes `messages` with one system call, and queues what the socket does not take.
@@ -141,6 +154,7 @@ impl Connection {
         let mut output = self.output.lock();
         if output.socket.take().is_some() {
             output.unsent.release();
+            output.admission = None;
             output.closed_at = Some(Instant::now());
         }
         drop(output);

@@ -1,5 +1,6 @@
 //! Accepts, authenticates and reads the peers' connections, within bounds that they all share.
 
+use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +11,7 @@ use lnquorum_channel::wire::{
 };
 use lnquorum_protocol::Phase;
 use lnquorum_transport::{Admission, ConnectionPool, serve_connections};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -38,7 +40,21 @@ pub(crate) struct PeerServer {
     handshakes: ConnectionPool,
     /// The authenticated connections. Those of peers with a funded channel are protected.
     connections: ConnectionPool,
+    /// The peers for which a [`PendingPermit`] exists.
+    pending_peers: Mutex<HashSet<PeerId>>,
     budget: BufferBudget,
+}
+
+/// Lets one connection of a peer be protected before the registry, which keeps one for each peer, has it.
+struct PendingPermit<'a> {
+    pending_peers: &'a Mutex<HashSet<PeerId>>,
+    peer_id: PeerId,
+}
+
+impl Drop for PendingPermit<'_> {
+    fn drop(&mut self) {
+        self.pending_peers.lock().remove(&self.peer_id);
+    }
 }
 
 struct Reader<R> {
@@ -57,6 +73,7 @@ impl PeerServer {
             rebuilt,
             handshakes: ConnectionPool::new(MAX_HANDSHAKE_COUNT.min(max_connection_count)),
             connections: ConnectionPool::new(max_connection_count),
+            pending_peers: Mutex::default(),
             budget: BufferBudget::new(MAX_TOTAL_BUFFER_SIZE),
         }
     }
@@ -126,8 +143,13 @@ impl PeerServer {
             buffer: self.budget.create_buffer(closed.clone()),
             was_filled: false,
         };
-        let connection =
-            Connection::new(peer_id, write_half, session.encoder, &self.budget, closed);
+        let connection = Connection::new(
+            peer_id,
+            write_half,
+            session.encoder,
+            &self.budget,
+            admission,
+        );
         let connection = Arc::new(connection);
         connection.send_message(Init::new(self.node.get_chain_hash()));
         let has_received = AtomicBool::new(false);
@@ -136,7 +158,7 @@ impl PeerServer {
             () = connection.wait_until_closed() => {}
             _ = connection.write_queued_bytes() => {}
             () = self.wait_until_idle(&connection, &has_received) => {}
-            reason = self.read_messages(&connection, reader, admission, &has_received) => {
+            reason = self.read_messages(&connection, reader, &has_received) => {
                 if let Some(reason) = reason {
                     connection.close_with_warning(ChannelId::ALL, &reason);
                 }
@@ -153,19 +175,19 @@ impl PeerServer {
         &self,
         connection: &Arc<Connection>,
         mut reader: Reader<impl AsyncRead + Unpin>,
-        mut admission: Admission,
         has_received: &AtomicBool,
     ) -> Option<String> {
         let node = &self.node;
-        let mut update_protection = |buffer: &mut CountedBuffer| {
-            if !buffer.is_protected && self.has_funded_channel(&connection.peer_id) {
-                buffer.is_protected = true;
+        let update_protection = || {
+            if !connection.is_protected() && self.has_funded_channel(&connection.peer_id) {
                 connection.protect();
-                admission.protect();
             }
         };
-        update_protection(&mut reader.buffer);
-        let first_message = timeout(HANDSHAKE_TIMEOUT, reader.read_message()).await;
+        let permit = self.acquire_pending_permit(connection.peer_id);
+        if permit.is_some() {
+            update_protection();
+        }
+        let first_message = timeout(HANDSHAKE_TIMEOUT, reader.read_message(connection)).await;
         let result = first_message.ok()??.and_then(|message| match message {
             Message::Init(init) => accept_init(node, connection, &init),
             other => Err(format!("expected init, got {}", other.get_name())),
@@ -178,20 +200,32 @@ impl PeerServer {
         node.registry
             .insert_connection(connection.clone())
             .then_some(())?;
+        drop(permit);
+        update_protection();
         for handle in node.registry.list_peer_channels(&connection.peer_id) {
             handle.receive_connection(connection);
         }
         while !connection.is_closed() {
-            match reader.read_message().await? {
+            match reader.read_message(connection).await? {
                 Ok(message) => {
                     has_received.store(true, Ordering::Relaxed);
-                    update_protection(&mut reader.buffer);
+                    update_protection();
                     dispatch_message(node, connection, message);
                 }
                 Err(reason) => return Some(reason),
             }
         }
         None
+    }
+
+    /// Returns `None` while another connection of `peer_id` holds the permit.
+    fn acquire_pending_permit(&self, peer_id: PeerId) -> Option<PendingPermit<'_>> {
+        let pending_peers = &self.pending_peers;
+        let is_inserted = pending_peers.lock().insert(peer_id);
+        is_inserted.then(|| PendingPermit {
+            pending_peers,
+            peer_id,
+        })
     }
 
     /// Sends a `ping` to a silent peer, and returns if the peer stays silent.
@@ -226,7 +260,7 @@ impl PeerServer {
 
 impl<R: AsyncRead + Unpin> Reader<R> {
     /// Returns `None` if the stream has ended or is corrupt, and why a message is invalid.
-    async fn read_message(&mut self) -> Option<Result<Message, String>> {
+    async fn read_message(&mut self, connection: &Connection) -> Option<Result<Message, String>> {
         loop {
             match self.decoder.decode(&mut self.buffer.bytes) {
                 Ok(Some(message)) => return Some(Ok(message)),
@@ -246,6 +280,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
                 false => 1,
             };
             self.buffer.bytes.reserve(read_size);
+            self.buffer.is_protected = self.buffer.is_protected || connection.is_protected();
             self.buffer.count_growth();
             let bytes = &mut self.buffer.bytes;
             (self.stream.read_buf(bytes).await.ok()? > 0).then_some(())?;

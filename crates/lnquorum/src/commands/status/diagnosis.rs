@@ -209,6 +209,20 @@ impl StatusReport {
         })
     }
 
+    /// Consoles approve no other amendment for a version that only a minority of the voters has.
+    pub(super) fn select_settings_remedy(&self) -> &'static str {
+        let current_version = self.limits.as_ref().map(|limits| limits.settings_version);
+        let has_later_version = (self.voters.iter()).any(|voter| {
+            voter.has_conflicting_settings && voter.settings_version > current_version
+        });
+        match has_later_version {
+            true => {
+                "submit the amendment of the SETTINGS voters again; if it has expired, propose and approve the same change"
+            }
+            false => "submit any amendment, which replaces that of the SETTINGS voters",
+        }
+    }
+
     fn check_signers(&self) -> Option<Problem> {
         let devices = self.iter_devices();
         let can_sign =
@@ -227,7 +241,7 @@ impl StatusReport {
                 reason: format!(
                     "{count} healthy devices have the settings of most voters, but a new HTLC needs {threshold}"
                 ),
-                remedy: "submit any amendment, which replaces that of the SETTINGS voters",
+                remedy: self.select_settings_remedy(),
                 verdicts: [Unknown, Yes, Yes],
             });
         }

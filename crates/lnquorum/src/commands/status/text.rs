@@ -193,10 +193,11 @@ impl StatusReport {
         notes.extend(skewed_voters.map(|VoterRow { name, .. }| {
             format!("{name} has a wrong CLOCK, and is not counted as healthy; synchronize it")
         }));
+        let remedy = self.select_settings_remedy();
         let conflicting_voters =
             (self.voters.iter()).filter(|voter| voter.has_conflicting_settings);
         notes.extend(conflicting_voters.map(|VoterRow { name, .. }| {
-            format!("{name} has SETTINGS that most voters lack, and is not counted as healthy; if that persists, submit any amendment")
+            format!("{name} has SETTINGS that most voters lack, and is not counted as healthy; if that persists, {remedy}")
         }));
         if self.host_clock_offset_s.unsigned_abs() > MAX_CLOCK_SKEW_S {
             notes.push(format!(

@@ -31,7 +31,7 @@ So a step that an amendment overtakes now has two ways out, after one second:
 
 **What remains.**
 
-- An invalid step with fewer than K votes still closes its channel if it has a decision, or if fewer than [M-K+1 voters](refused_step_closes_channel.md) are without a vote on it. A voter that has restarted does not repeat its vote. A hostile node and K-1 liars can present the same.
+- An invalid step with fewer than K votes still closes its channel if it has a decision, or if fewer than [M-K+1 voters](refused_step_closes_channel.md) are without a vote on it. A hostile node and K-1 liars can present the same.
 - A ballot can close with a peer's feerate below the current minimum, because it must accept any pending hold. An anchor spend pays the difference.
 - A fee that formats 3 and 4 did not record is unknown. Unconfirmed allowances up to the older limit still keep a watchtower from paying above a share.
 

@@ -6,8 +6,6 @@ With --control the new `max_feerate_per_kw` still allows the step.
 from overtaken_step_harness import FEERATE_PER_KW, run_fixture
 from proxied_deployment import run_test
 
-EXPECTED_FAILURE = r"got: ABORTED .*settings_version"
-
 
 def check_step_is_finished(is_control):
     with run_fixture() as fixture:

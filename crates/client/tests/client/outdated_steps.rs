@@ -1,10 +1,12 @@
 //! A step that an amendment makes invalid while it is in flight.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::ClientError;
 use lnquorum_protocol::{
-    Act, ChargeSubject, Evidence, Limits, Operation, Route, Settings, Source, Update,
+    Act, ChargeSubject, CoordinatorSignature, Evidence, Limits, Operation, Request, Response,
+    Route, Settings, SignedStep, Source, Step, Update, Vote,
 };
 use tokio::time::{sleep, timeout};
 
@@ -129,4 +131,95 @@ async fn write_off_in_flight_blocks_no_channel_after_a_lower_limit_or_a_move() {
             channel.revoke_local().await.unwrap();
         }
     }
+}
+
+/// Returns a signed fee update of version 0, and the settings of version 1, which forbid its feerate.
+fn build_outdated_step(
+    cluster: &TestCluster,
+    channel: &TestChannel,
+) -> (Arc<SignedStep>, Settings) {
+    let feerate_per_kw = 600;
+    let operations = vec![channel.build_hold_with(&[], vec![Update::Fee { feerate_per_kw }])];
+    let header = channel
+        .client
+        .dry_run(channel.slot, &operations)
+        .unwrap()
+        .header;
+    let signature = CoordinatorSignature {
+        key: cluster.node_key.public_identity(),
+        attestation: cluster
+            .node_key
+            .attest(&cluster.cluster.hash_request(&header)),
+    };
+    let step = Step { header, operations };
+    let mut settings = cluster.cluster.manifest().settings.clone();
+    settings.version = 1;
+    settings.limits.min_feerate_per_kw = feerate_per_kw + 1;
+    (Arc::new(SignedStep { step, signature }), settings)
+}
+
+async fn request_vote(
+    channel: &TestChannel,
+    voter: u8,
+    step: &Arc<SignedStep>,
+    earlier_votes: &[Vote],
+) -> Option<Vote> {
+    let request = Request::Propose {
+        step: step.clone(),
+        outputs: None,
+        statements: Arc::default(),
+        earlier_votes: earlier_votes.to_vec(),
+        decision: None,
+    };
+    match channel.client.request(voter, request).await {
+        Ok(Response::StepVote(response)) => Some(response.vote),
+        _ => None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voter_repeats_its_own_vote_but_trusts_no_reported_lock() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    sleep(Duration::from_secs(1)).await;
+    let (step, settings) = build_outdated_step(&cluster, &channel);
+    request_vote(&channel, 0, &step, &[]).await.unwrap();
+    let approval = cluster.approve_act(Act::Amend(settings));
+    (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+    for (voter, has_voted) in [(0, true), (1, false)] {
+        cluster.crash_voter(voter, true);
+        cluster.relay_report(1 - voter, voter);
+        cluster.connect_node(&channel.client, voter);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.read_record(voter, channel.slot).pending.len(), 1);
+        let vote = request_vote(&channel, voter, &step, &[]).await;
+        assert_eq!(vote.is_some(), has_voted, "voter {voter}");
+    }
+}
+
+/// Voters 0 and 1 are byzantine: they acknowledge the amendment, and also vote under version 0.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "voter 4 voted under the limits of version 0")]
+async fn one_honest_voter_without_an_amendment_restores_no_older_limit() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    sleep(Duration::from_secs(1)).await;
+    let (step, settings) = build_outdated_step(&cluster, &channel);
+    let mut votes = Vec::new();
+    for voter in 0..2 {
+        votes.push(request_vote(&channel, voter, &step, &[]).await.unwrap());
+    }
+    let approval = cluster.approve_act(Act::Amend(settings));
+    for voter in [0, 1, 4, 5, 6] {
+        cluster.submit_approval_at(voter, &approval, NOW_S);
+    }
+    votes.push(request_vote(&channel, 2, &step, &[]).await.unwrap());
+    assert!(
+        request_vote(&channel, 4, &step, &votes[..2])
+            .await
+            .is_none()
+    );
+    let vote = request_vote(&channel, 4, &step, &votes).await;
+    assert!(
+        vote.is_none(),
+        "voter 4 voted under the limits of version 0"
+    );
 }

@@ -146,6 +146,11 @@ impl Voter {
         }
     }
 
+    /// Tells whether this voter has checked the limits of the pending `step`, also before a restart.
+    fn has_checked_step(&self, step: &Step) -> bool {
+        self.records.lock().checked_steps.get(&step.header.slot) == Some(&step.header)
+    }
+
     /// Tells whether `votes` are those of K voters on `step`.
     fn includes_honest_vote(&self, step: &Step, votes: &[Vote]) -> bool {
         let digest = self.cluster.hash_statement(&step.header);
@@ -221,6 +226,10 @@ impl Voter {
             record.votes.check_revocable(number)?;
         }
         records.lock_on_step(signed, transition, statements);
+        if transition.has_limit_dependent_links() {
+            records.checked_steps.insert(slot, transition.header);
+            records.dirty_keys.insert(RecordKey::CheckedStep(slot));
+        }
         Ok(())
     }
 
@@ -282,7 +291,9 @@ impl Voter {
         // Under the version that the step names, a hostile node would keep every limit that was tightened.
         self.with_validation_context(context, |validation_context| {
             let result = transition.check_links(validation_context);
-            if result.is_ok() || !self.includes_honest_vote(step, earlier_votes) {
+            if result.is_ok()
+                || !(self.has_checked_step(step) || self.includes_honest_vote(step, earlier_votes))
+            {
                 return result;
             }
             // An honest voter has checked the step under its current version, and the slot can take no other.

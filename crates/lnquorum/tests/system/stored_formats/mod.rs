@@ -196,6 +196,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Receipts(..)
             | StoredRecord::FeeLock(_)
             | StoredRecord::WalletFee(..)
+            | StoredRecord::CheckedStep(_)
             | StoredRecord::Checkpoint(..) => {}
             // The fields of these two are private.
             StoredRecord::Administration(record) => settings_text = Some(format!("{record:?}")),

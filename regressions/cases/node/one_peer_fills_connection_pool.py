@@ -1,6 +1,7 @@
 """One peer with one confirmed channel fills the peer pool with connections that cannot be evicted.
 
-Another peer with a confirmed channel then cannot reconnect. --control: the same connections use a key without a channel.
+Another peer with a confirmed channel then cannot reconnect.
+--control: the same connections use a key without a channel.
 `max_connection_count` is 64, to keep the case small.
 """
 

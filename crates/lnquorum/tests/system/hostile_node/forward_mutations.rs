@@ -2,16 +2,25 @@
 
 use lnquorum_testkit::mutation::Mutant;
 
+/// Asserts that `test_name` fails with `expected` under the comma-separated `mutations`.
+fn assert_detected(mutations: &str, target: &str, test_name: &str, expected: &str) {
+    let outcome = (Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap())
+        .run_test(target, test_name, mutations)
+        .unwrap_or_else(|error| panic!("{error}"));
+    assert!(
+        !outcome.is_passed && outcome.output.contains(expected),
+        "{}",
+        outcome.output
+    );
+}
+
 /// Each row is a mutation, the target and the name of a test, and the text with which that fails.
 macro_rules! define_mutations {
     ($($mutation:ident: $target:literal, $test_name:literal, $expected:literal;)*) => {
         $(#[test]
         #[ignore = "builds a patched copy of the source"]
         fn $mutation() {
-            let outcome = (Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap())
-                .run_test($target, $test_name, stringify!($mutation))
-                .unwrap_or_else(|error| panic!("{error}"));
-            assert!(!outcome.is_passed && outcome.output.contains($expected), "{}", outcome.output);
+            assert_detected(stringify!($mutation), $target, $test_name, $expected);
         })*
     };
 }
@@ -33,6 +42,21 @@ define_mutations! {
         "lagging_ledger::incoming_htlc_backs_no_second_forward_after_its_preimage_is_forgotten",
         "paid an unbacked forward with a lag of 4 blocks";
     tip_age: "sim",
-        "lagging_ledger::incoming_htlc_that_has_timed_out_on_the_ledger_backs_no_forward",
+        "lagging_ledger::old_tip_stops_only_new_htlcs",
+        "called `Result::unwrap_err()` on an `Ok` value";
+    expired_forward: "sim",
+        "lagging_ledger::incoming_htlc_that_has_timed_out_in_a_burst_of_blocks_backs_no_forward",
         "paid an unbacked forward with a lag of 45 blocks";
+}
+
+/// Either check alone stops this attack.
+#[test]
+#[ignore = "builds a patched copy of the source"]
+fn tip_age_and_expired_forward() {
+    assert_detected(
+        "tip_age,expired_forward",
+        "sim",
+        "lagging_ledger::incoming_htlc_that_has_timed_out_on_the_ledger_backs_no_forward",
+        "paid an unbacked forward with a lag of 45 blocks",
+    );
 }

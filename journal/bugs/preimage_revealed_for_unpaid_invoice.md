@@ -15,7 +15,7 @@
 Receipts are encrypted, which also authenticates them, and cancellations no longer exist. [The protocol](../../docs/protocol.md#receipts) has the stages.
 
 The gateway had no receipts, so a node that was lost after its first `RecordPreimage` or fulfillment lost the other parts. It now takes the HTLCs with one hash that passed
-`RequestAllowance` as one payment (`record_preimage_for_all_parts` and `record_fulfillment_for_all_parts` in `interop/`). It keeps that set in memory.
+`RequestAllowance` as one payment (`record_preimage_for_all_parts` and `record_fulfillment_for_all_parts` in `interop/`). It [restores that set](gateway_restart_forgets_parts.md) at its start.
 
 **What cannot be fixed.** Some message is the first with the plain preimage. If every coordinator stops right after it until a part expires, that part is lost. The choice is only what to do with the rest:
 
@@ -33,4 +33,4 @@ It also trusted a write that began in time. `timed_out_receipt_is_released` show
 
 **Cost.** A received payment has three synced rounds instead of two, and one X25519 operation for each ciphertext. Forwards are unaffected.
 A receipt that is interrupted after its acceptance settles even within 19 blocks of the expiry, or on a closing channel. One that times out holds its parts for 4 more blocks.
-A recovery returns an undisclosed payment to its payer.
+A recovery returns an undisclosed payment to its payer. [Later fixes](disclosure_misjudged.md) added a round and restored the 19 blocks.

@@ -68,9 +68,24 @@ impl<'a> PreimageTally<'a> {
 
     /// Tells whether K voters have recorded `item` before the parts of its receipt could fail.
     pub fn is_complete(&self, item: &HtlcPreimage, min_expiry: u32) -> bool {
+        self.count_timely_records(item, min_expiry) >= self.threshold
+    }
+
+    /// Tells whether `item` is complete, or the missing reports of `total_count` voters could complete it.
+    pub fn may_be_complete(
+        &self,
+        item: &HtlcPreimage,
+        min_expiry: u32,
+        total_count: usize,
+    ) -> bool {
+        let missing_count = total_count.saturating_sub(self.reporter_count);
+        self.count_timely_records(item, min_expiry) + missing_count >= self.threshold
+    }
+
+    fn count_timely_records(&self, item: &HtlcPreimage, min_expiry: u32) -> usize {
         let failure_height = ReceiptDeadlines::new(min_expiry, self.limits).failure_height;
         let heights = self.record_heights.get(item).into_iter().flatten();
-        (heights.filter(|height| **height < Some(failure_height))).count() >= self.threshold
+        (heights.filter(|height| **height < Some(failure_height))).count()
     }
 
     /// Tells whether further reports could show that a preimage was recorded in time.

@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use lnquorum_channel::Side;
 use lnquorum_crypto::VoterSet;
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Channel, HtlcPreimage, Limits, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing,
     PreimageHeights, Receipt, Refusal, Request, Response, Rule, Slot, SlotState, Source,
@@ -46,6 +47,8 @@ pub struct PreimageListing {
     pub heights: BTreeMap<Slot, PreimageHeights>,
     /// The receipts whose preimages are left out, because they may be undisclosed.
     pub withheld_receipts: Vec<Receipt>,
+    /// Those of `withheld_receipts` whose records the voters that did not respond could complete.
+    pub undetermined_receipts: Vec<Receipt>,
 }
 
 impl PreimageListing {
@@ -242,22 +245,29 @@ impl Client {
         states: Vec<Arc<SlotState>>,
         voter_count: usize,
     ) -> Result<RecordedPreimages> {
-        Ok((self.list_preimage_heights(states, voter_count).await?).list_preimages())
+        let ledger = &*self.shared.options.ledger;
+        Ok((self
+            .list_preimage_heights(states, voter_count, ledger)
+            .await?)
+            .list_preimages())
     }
 
-    /// Like [`Self::list_preimages_of`], with the heights of the records.
+    /// Like [`Self::list_preimages_of`], with the heights of the records. It judges receipts by `ledger`.
     pub async fn list_preimage_heights(
         &self,
         states: Vec<Arc<SlotState>>,
         voter_count: usize,
+        ledger: &dyn LedgerView,
     ) -> Result<PreimageListing> {
-        self.read_preimage_chunks(states, voter_count, false).await
+        self.read_preimage_chunks(states, voter_count, ledger, false)
+            .await
     }
 
     /// Like [`Self::list_preimages_from`], but it discloses no receipt. It withholds each one whose
     /// record is incomplete, for the caller to judge: only one of K devices need have a complete one.
     pub async fn list_recovery_preimages(&self, voter_count: usize) -> Result<PreimageListing> {
-        self.read_preimage_chunks(self.list_states(), voter_count, true)
+        let ledger = &*self.shared.options.ledger;
+        self.read_preimage_chunks(self.list_states(), voter_count, ledger, true)
             .await
     }
 
@@ -265,17 +275,19 @@ impl Client {
         &self,
         mut states: Vec<Arc<SlotState>>,
         voter_count: usize,
+        ledger: &dyn LedgerView,
         is_recovery: bool,
     ) -> Result<PreimageListing> {
         states.retain(|state| has_incoming_htlcs(state));
         let reads: Vec<_> = (states.chunks(MAX_PREIMAGE_SLOT_COUNT))
-            .map(|states| self.collect_preimages(states, voter_count, is_recovery))
+            .map(|states| self.collect_preimages(states, voter_count, ledger, is_recovery))
             .collect();
         let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
         let mut listing = PreimageListing::default();
         while let Some(chunk) = reads.next().await.transpose()? {
             listing.heights.extend(chunk.heights);
             listing.withheld_receipts.extend(chunk.withheld_receipts);
+            (listing.undetermined_receipts).extend(chunk.undetermined_receipts);
         }
         Ok(listing)
     }
@@ -330,6 +342,7 @@ impl Client {
         &self,
         states: &[Arc<SlotState>],
         voter_count: usize,
+        ledger: &dyn LedgerView,
         is_recovery: bool,
     ) -> Result<PreimageListing> {
         let settings = self.get_settings();
@@ -346,14 +359,16 @@ impl Client {
                     tally,
                     preimages,
                     voter_count,
+                    ledger,
                     is_recovery,
                 ));
             }
         }
-        let mut listing = PreimageListing {
-            withheld_receipts: try_join_all(applications).await?.concat(),
-            ..PreimageListing::default()
-        };
+        let mut listing = PreimageListing::default();
+        for (receipt, is_undetermined) in try_join_all(applications).await?.concat() {
+            (listing.undetermined_receipts).extend(is_undetermined.then(|| receipt.clone()));
+            listing.withheld_receipts.push(receipt);
+        }
         for ((state, tally), heights) in states.iter().zip(&tallies).zip(heights) {
             let (slot, preimages) = (state.slot, Vec::from_iter(heights.keys().copied()));
             if !heights.is_empty() {

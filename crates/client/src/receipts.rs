@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_crypto::VoterSet;
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Operation, PreimageHeights, Receipt,
     ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response, Rule, Slot, Update,
@@ -33,13 +35,33 @@ pub enum ReceiptStatus {
 /// Authenticated receipts, by their headers.
 pub type ReportedReceipts = BTreeMap<ReceiptHeader, Receipt>;
 
+/// The receipts that the voters report for one slot.
+#[derive(Default)]
+struct ReceiptReports {
+    receipts: BTreeSet<Arc<EncryptedReceipt>>,
+    /// The reporters of each header. Keys have no epoch, because a later process writes a receipt again.
+    reporters: BTreeMap<ReceiptHeader, VoterSet>,
+}
+
+fn remove_epoch(header: &ReceiptHeader) -> ReceiptHeader {
+    ReceiptHeader {
+        epoch: None,
+        ..header.clone()
+    }
+}
+
 impl Client {
     /// Stores `receipt` at `stage` on an update quorum. Call it with [`ReceiptStage::Accepted`] once
     /// [`Self::accept_payment_part`] has passed for all sources, and then with
     /// [`ReceiptStage::Released`]. From the first call on, fail no source unless the receipt is
     /// [`ReceiptStatus::Unclaimable`] and not [disclosed](Self::is_receipt_disclosed).
     pub async fn record_receipt(&self, receipt: &Receipt, stage: ReceiptStage) -> Result<()> {
-        let min_expiry = self.find_min_expiry(receipt).ok_or_else(|| {
+        // A disclosed receipt has no deadlines, and can have finished sources.
+        let min_expiry = match stage {
+            ReceiptStage::Disclosed => Some(0),
+            _ => self.find_min_expiry(receipt),
+        };
+        let min_expiry = min_expiry.ok_or_else(|| {
             let violation = Rule::HtlcPreimage.build_violation("live sources", "an ended one");
             ClientError::Rejected(violation.into())
         })?;
@@ -52,7 +74,7 @@ impl Client {
         };
         let (settings, context) = (self.get_settings(), header.compute_digest());
         let watchtower_keys =
-            (settings.watchtower_keys.iter()).filter(|_| stage == ReceiptStage::Released);
+            (settings.watchtower_keys.iter()).filter(|_| stage >= ReceiptStage::Released);
         let identity = &self.shared.options.identity;
         let rng = &mut StdRng::from_seed(self.generate_randomness());
         // Nobody holds an exchange key of small order, so its error only omits a ciphertext.
@@ -79,14 +101,16 @@ impl Client {
         try_join_all(writes).await.map(drop)
     }
 
-    /// Records the preimage of the released `receipt` on an update quorum, unless it is too late to
-    /// claim all sources. Fulfill them only once this or [`Self::is_receipt_disclosed`] returns true.
+    /// Records the preimage of the released `receipt` on a close quorum, unless it is too late to
+    /// claim all sources. Call [`Self::confirm_epoch`] first, so that no disclosure starts in an outage.
+    /// Claim the sources only once this or [`Self::is_receipt_disclosed`] returns true. Fulfill them only
+    /// after [`Self::record_receipt_preimage`] and the record of [`ReceiptStage::Disclosed`].
     pub async fn disclose_receipt(&self, receipt: &Receipt) -> Result<bool> {
         let is_claimable = || self.get_receipt_status(receipt) == ReceiptStatus::Claimable;
         if !is_claimable() {
             return Ok(false);
         }
-        self.record_receipt_preimage(receipt).await?;
+        (self.write_receipt_preimage(receipt, self.cluster().quorums().close)).await?;
         // After a delayed write, only the heights of the voters' records tell whether it counts.
         Ok(is_claimable())
     }
@@ -143,7 +167,8 @@ impl Client {
         })
     }
 
-    /// Tells whether a close quorum's reports show that the preimage of `receipt` is disclosed.
+    /// Tells whether a close quorum's reports show that the preimage of `receipt` is disclosed. It
+    /// returns a retryable error if that depends on the voters that did not respond.
     pub async fn is_receipt_disclosed(&self, receipt: &Receipt) -> Result<bool> {
         let states = self
             .list_live_slots(receipt)
@@ -153,8 +178,10 @@ impl Client {
             states.collect::<Result<_>>()?,
             self.cluster().quorums().close,
         );
-        let recorded = self.list_preimages_of(states, voter_count).await?;
-        Ok(receipt.sources.iter().any(|source| {
+        let ledger = &*self.shared.options.ledger;
+        let listing = (self.list_preimage_heights(states, voter_count, ledger)).await?;
+        let recorded = listing.list_preimages();
+        let is_disclosed = receipt.sources.iter().any(|source| {
             let is_match = |item: &HtlcPreimage| {
                 item.preimage == receipt.preimage
                     && item.htlc_id.is_none_or(|id| id == source.htlc_id)
@@ -164,14 +191,20 @@ impl Client {
                 .into_iter()
                 .flatten()
                 .any(is_match)
-        }))
+        });
+        if !is_disclosed && listing.undetermined_receipts.contains(receipt) {
+            return Err(ClientError::from_unavailable(
+                "timed out waiting for the voters that may have the receipt's preimage",
+            ));
+        }
+        Ok(is_disclosed)
     }
 
     /// Returns the receipts with a live source in `slot`, from an update quorum. A receipt that
     /// decrypts is the node's own, so one report suffices.
     pub async fn read_receipts(&self, slot: Slot) -> Result<ReportedReceipts> {
         let encrypted = self.read_encrypted_receipts(slot, self.cluster().quorums().update);
-        Ok((encrypted.await?.iter())
+        Ok((encrypted.await?.receipts.iter())
             .filter_map(|encrypted| {
                 Some((encrypted.header.clone(), self.decrypt_receipt(encrypted)?))
             })
@@ -182,10 +215,10 @@ impl Client {
         &self,
         slot: Slot,
         voter_count: usize,
-    ) -> Result<BTreeSet<Arc<EncryptedReceipt>>> {
+    ) -> Result<ReceiptReports> {
         let state = self.require_state(slot)?;
         let mut read = QuorumRead::start(self, Request::GetReceipts(slot), voter_count);
-        let mut reported = BTreeSet::new();
+        let mut reported = ReceiptReports::default();
         while let Some((voter, response)) =
             read.receive_response("the receipts of a quorum").await?
         {
@@ -196,13 +229,17 @@ impl Client {
             read.add_reporter(voter);
             // An honest voter has one receipt for each HTLC, which bounds the decryptions.
             let mut htlc_ids = BTreeSet::new();
-            reported.extend(receipts.into_iter().rev().filter(|receipt| {
+            for receipt in receipts.into_iter().rev() {
                 let (header, known_count) = (&receipt.header, htlc_ids.len());
                 if header.sources.len().max(receipt.ciphertexts.len()) <= MAX_RECEIPT_SOURCE_COUNT {
                     htlc_ids.extend(header.list_live_htlc_ids(&state));
                 }
-                htlc_ids.len() > known_count
-            }));
+                if htlc_ids.len() > known_count {
+                    let reporters = reported.reporters.entry(remove_epoch(header));
+                    reporters.or_insert(VoterSet::EMPTY).insert(voter);
+                    reported.receipts.insert(receipt);
+                }
+            }
         }
         Ok(reported)
     }
@@ -217,35 +254,56 @@ impl Client {
         Some(Receipt { preimage, sources })
     }
 
+    /// Returns the authentic receipts in `reports`. One that this key cannot decrypt needs its preimage
+    /// in `preimages`, and K reporters. A recovery cannot decrypt any, and trusts each of its devices.
+    fn authenticate_receipts(
+        &self,
+        reports: &ReceiptReports,
+        preimages: &PreimageHeights,
+        is_recovery: bool,
+    ) -> ReportedReceipts {
+        let match_preimage = |header: &ReceiptHeader| {
+            let reporter_count = reports.reporters[&remove_epoch(header)].len();
+            if !is_recovery && reporter_count < self.get_signer_count() {
+                return None;
+            }
+            let preimage = (preimages.keys().map(|item| item.preimage))
+                .find(|preimage| compute_payment_hash(preimage) == header.payment_hash)?;
+            let sources = header.sources.clone();
+            Some(Receipt { preimage, sources })
+        };
+        (reports.receipts.iter())
+            .filter_map(|encrypted| {
+                let decrypted = (!is_recovery).then(|| self.decrypt_receipt(encrypted));
+                let receipt =
+                    (decrypted.flatten()).or_else(|| match_preimage(&encrypted.header))?;
+                Some((encrypted.header.clone(), receipt))
+            })
+            .collect()
+    }
+
     /// Applies the released receipts of `slot` whose records are incomplete to `preimages`. It
     /// discloses those that are due or begun, unless they have timed out. It removes the preimages of
-    /// the others, and returns their receipts. A recovery cannot decrypt, and trusts its devices.
+    /// the others, and returns their receipts, each with whether missing reports could complete it.
     pub(crate) async fn apply_receipts(
         &self,
         slot: Slot,
         tally: &PreimageTally<'_>,
         preimages: &mut PreimageHeights,
         voter_count: usize,
+        ledger: &dyn LedgerView,
         is_recovery: bool,
-    ) -> Result<Vec<Receipt>> {
-        let (ledger, settings) = (&*self.shared.options.ledger, self.get_settings());
+    ) -> Result<Vec<(Receipt, bool)>> {
+        let settings = self.get_settings();
         let state = self.require_state(slot)?;
         let channel = state.get_channel()?;
         let (mut disclosed, mut withheld) = (BTreeMap::new(), Vec::new());
-        for encrypted in self.read_encrypted_receipts(slot, voter_count).await? {
-            let header = &encrypted.header;
-            let receipt = match is_recovery {
-                false => self.decrypt_receipt(&encrypted),
-                true => (preimages.keys().map(|item| item.preimage))
-                    .find(|preimage| compute_payment_hash(preimage) == header.payment_hash)
-                    .map(|preimage| Receipt {
-                        preimage,
-                        sources: header.sources.clone(),
-                    }),
-            };
-            let Some(receipt) = receipt.filter(|_| header.stage == ReceiptStage::Released) else {
+        let reports = self.read_encrypted_receipts(slot, voter_count).await?;
+        let receipts = self.authenticate_receipts(&reports, preimages, is_recovery);
+        for (header, receipt) in receipts.clone() {
+            if header.stage != ReceiptStage::Released {
                 continue;
-            };
+            }
             // A hostile node's receipt must not hide the preimage of a forward.
             let mut items = channel.select_incoming_preimages(receipt.list_preimages(slot));
             items.retain(|item| {
@@ -259,18 +317,30 @@ impl Client {
             let is_begun = items.iter().any(|item| tally.count_reports(item) > 0);
             let deadlines = ReceiptDeadlines::new(header.min_expiry, &settings.limits);
             let height = tally.get_ledger_height().unwrap_or(u32::MAX);
-            let is_due = height >= deadlines.due_height && self.find_min_expiry(&receipt).is_some();
-            let is_timely = height < deadlines.timeout_height;
-            let is_public = (receipt.sources.iter())
-                .filter_map(|source| self.get_state(source.slot))
-                .any(|state| receipt.is_disclosed_in(&state, ledger));
+            // The voters' views can lag, so a first disclosure also needs the reader's own height.
+            let own_height = ledger.get_height();
+            let is_due = own_height.is_some()
+                && height >= deadlines.due_height
+                && self.find_min_expiry(&receipt).is_some();
+            let is_timely = height.max(own_height.unwrap_or(0)) < deadlines.timeout_height;
+            let has_disclosed_stage = (receipts.iter()).any(|(header, other)| {
+                header.stage == ReceiptStage::Disclosed && other == &receipt
+            });
+            let is_public = has_disclosed_stage
+                || (receipt.sources.iter())
+                    .filter_map(|source| self.get_state(source.slot))
+                    .any(|state| receipt.is_disclosed_in(&state, ledger));
             preimages.retain(|item, _| !items.contains(item));
             if is_public {
                 preimages.extend(items.into_iter().map(|item| (item, None)));
             } else if !is_recovery && is_timely && (is_begun || is_due) {
                 disclosed.insert(receipt, (items, deadlines.failure_height));
             } else {
-                withheld.push(receipt);
+                let total_count = self.list_voters().len();
+                let is_undetermined = is_begun
+                    && (items.iter())
+                        .any(|item| tally.may_be_complete(item, header.min_expiry, total_count));
+                withheld.push((receipt, is_undetermined));
             }
         }
         if !disclosed.is_empty() {

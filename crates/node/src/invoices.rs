@@ -320,7 +320,6 @@ async fn settle_invoice(
             invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
         }
         for source in list_live_sources(&node, &receipt) {
-            (node.onchain).add_preimage(source.slot, Some(source.htlc_id), preimage);
             send_outcome(&node, source, Outcome::Fulfilled(preimage));
         }
     } else {

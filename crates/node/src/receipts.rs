@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::{ClientError, ReceiptStatus, ReportedReceipts};
@@ -69,12 +70,39 @@ pub(crate) async fn decide_receipt(
     let deadline = Instant::now() + EVIDENCE_TIMEOUT;
     loop {
         match try_decide_receipt(node, receipt, &mut stage, is_legacy, deadline).await {
-            Ok(Some(is_disclosed)) => return is_disclosed,
+            Ok(Some(true)) => break,
+            Ok(Some(false)) => return false,
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "cannot decide a receipt; retrying"),
         }
         wait_before_retry(node).await;
     }
+    // A claim needs only a close quorum, so it does not wait for `record_disclosure`.
+    for &source in &receipt.sources {
+        if find_part(node, source, &receipt.preimage).is_some() {
+            (node.onchain).add_preimage(source.slot, Some(source.htlc_id), receipt.preimage);
+        }
+    }
+    while let Err(error) = record_disclosure(node, receipt, stage).await {
+        tracing::debug!(%error, "cannot record a disclosure; retrying");
+        wait_before_retry(node).await;
+    }
+    true
+}
+
+/// Stores the preimage on an update quorum, and [`ReceiptStage::Disclosed`] if the voters have an
+/// earlier `stage`. A fulfilled part leaves the states, which then no longer prove the disclosure.
+async fn record_disclosure(
+    node: &Node,
+    receipt: &Receipt,
+    stage: Option<ReceiptStage>,
+) -> Result<(), ClientError> {
+    let preimage_write = node.client.record_receipt_preimage(receipt);
+    if stage.is_none() {
+        return preimage_write.await;
+    }
+    let stage_write = node.client.record_receipt(receipt, ReceiptStage::Disclosed);
+    try_join(preimage_write, stage_write).await.map(drop)
 }
 
 /// Returns `None` if the attempt must be repeated.
@@ -104,11 +132,11 @@ async fn try_decide_receipt(
     };
     // This read follows the status, so that it includes every disclosure that began in time.
     let htlcs = list_live_htlcs(node, receipt);
-    if htlcs.iter().any(LiveHtlc::is_fulfilled)
+    if *stage == Some(ReceiptStage::Disclosed)
+        || htlcs.iter().any(LiveHtlc::is_fulfilled)
         || (is_legacy && htlcs.len() < receipt.sources.len())
         || client.is_receipt_disclosed(receipt).await?
     {
-        client.record_receipt_preimage(receipt).await?;
         return Ok(Some(true));
     }
     match stage {
@@ -133,10 +161,19 @@ async fn advance_receipt(
     if !is_claimable() {
         return Ok(false);
     }
+    // The check also renews the allowances, and fails before the close for a claim is due.
+    let check_parts = || {
+        (receipt
+            .sources
+            .iter()
+            .map(|&source| check_part(node, source)))
+        .max()
+    };
     if *stage == ReceiptStage::Accepted {
         // A process that has missed a minority's receipt may have proposed to fail a part.
         if !(channels.iter()).all(|incoming| incoming.has_ownership() || incoming.is_closing())
             || client.has_pending_failure(receipt)
+            || check_parts() != Some(Claimability::Claimable)
         {
             return Ok(false);
         }
@@ -144,18 +181,13 @@ async fn advance_receipt(
         *stage = ReceiptStage::Released;
     }
     client.record_receipt(receipt, *stage).await?;
-    // The check also renews the allowances, and fails before the close for a claim is due.
-    let needs_claim = || {
-        let claimabilities = receipt
-            .sources
-            .iter()
-            .map(|&source| check_part(node, source));
-        claimabilities.max() == Some(Claimability::Unclaimable)
-    };
+    let needs_claim = || check_parts() == Some(Claimability::Unclaimable);
     let is_needed = || needs_claim() || channels.iter().any(|incoming| incoming.is_connected());
     while is_claimable() && !is_needed() {
         wait_before_retry(node).await;
     }
+    // Without a close quorum, a disclosure would reach some voters although no part can be claimed.
+    client.confirm_epoch().await?;
     let is_current = (timeout(LEDGER_TIMEOUT, node.follower.wait_until_current()).await).is_ok();
     Ok(is_current && is_needed() && client.disclose_receipt(receipt).await?)
 }
@@ -209,6 +241,10 @@ pub(crate) async fn fetch_receipts(node: &Node) -> FetchedReceipts {
         match try_fetch_receipts(node).await {
             Ok(receipts) => return receipts,
             Err(error) => tracing::debug!(%error, "cannot read the receipts; retrying"),
+        }
+        // That read needs an update quorum, but a close quorum suffices to claim a due receipt.
+        if let Err(error) = node.onchain.load_preimages(&node.client).await {
+            tracing::debug!(%error, "cannot read the recorded preimages; retrying");
         }
         wait_before_retry(node).await;
     }

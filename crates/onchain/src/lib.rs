@@ -323,7 +323,9 @@ impl OnChain {
     /// Passes the preimages that a close quorum has recorded to the resolver.
     pub async fn load_preimages(&self, client: &Client) -> Result<(), OnChainError> {
         let voter_count = client.cluster().quorums().close;
-        self.add_recorded_preimages(client.list_preimages_from(voter_count).await?);
+        let (states, ledger) = (client.list_states(), &self.scheduler.follower);
+        let listing = (client.list_preimage_heights(states, voter_count, ledger)).await?;
+        self.add_recorded_preimages(listing.list_preimages());
         if self.scheduler.config.has_current_states {
             self.scheduler.check_deadlines();
         }

@@ -34,6 +34,8 @@ pub enum ReceiptStage {
     Accepted,
     /// The watchtowers' keys decrypt it too. Its preimage may be disclosed until it times out.
     Released,
+    /// The node has found the disclosure complete. One report proves that, also after a part has finished.
+    Disclosed,
 }
 
 /// The part of an [`EncryptedReceipt`] that voters can read. Each ciphertext authenticates it. Of

@@ -265,6 +265,48 @@ async fn watchtower_discloses_a_released_receipt_only_between_its_due_height_and
 }
 
 #[tokio::test(start_paused = true)]
+async fn reader_does_not_disclose_a_timed_out_receipt_to_voters_with_lagging_views() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    for voter in 0..7 {
+        cluster.set_hook(voter, |_, mut response| {
+            if let Response::Preimages(reports) = &mut response {
+                for report in reports {
+                    report.height = Some(HEIGHT + DEADLINE_BLOCKS[0]);
+                }
+            }
+            Some(response)
+        });
+    }
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    assert_eq!(client.is_receipt_disclosed(&receipt).await, Ok(false));
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    assert_eq!(count_disks_with_preimage(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disclosure_is_undetermined_while_silent_voters_could_complete_it() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    record_first_part(&cluster, &receipt, &[0, 1, 2]);
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    cluster.lock_host(0).drops_requests = true;
+    let result = client.is_receipt_disclosed(&receipt).await;
+    assert!(result.unwrap_err().is_retryable());
+    cluster.lock_host(0).drops_requests = false;
+    assert_eq!(client.is_receipt_disclosed(&receipt).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn disclosed_stage_at_one_voter_proves_the_disclosure_to_a_watchtower() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    record_first_part(&cluster, &receipt, &[0]);
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    let write = client.record_receipt(&receipt, ReceiptStage::Disclosed);
+    write_to_voters(&cluster, &[0], write).await;
+    assert_eq!(count_released_slots(&cluster).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_stops_disclosing_a_receipt_before_it_may_fail_the_parts() {
     let (cluster, client, receipt) = start_with_released_receipt().await;
     let [_, timeout_blocks, failure_blocks] = DEADLINE_BLOCKS;

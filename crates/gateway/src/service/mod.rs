@@ -81,6 +81,7 @@ impl Service {
     pub async fn start(&self, events: mpsc::Receiver<OnChainEvent>) -> AbortOnDropHandle<()> {
         self.client.wait_until_recovered().await;
         let task = self.supervise_resolver(events);
+        self.restore_accepted_parts();
         self.started.cancel();
         task
     }

@@ -21,6 +21,22 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) type AcceptedParts = BTreeMap<Source, [u8; 32]>;
 
 impl Service {
+    /// Restores the parts that an earlier process accepted: the unrouted HTLCs that have an allowance.
+    pub(super) fn restore_accepted_parts(&self) {
+        for state in self.client.list_states() {
+            for live in state.channel.iter().flat_map(|channel| &channel.htlcs) {
+                let (slot, htlc_id) = (state.slot, live.htlc.id);
+                let source = Source { slot, htlc_id };
+                if live.htlc.offerer == Side::Remote
+                    && live.get_route().is_none()
+                    && self.client.has_htlc_allowance(source)
+                {
+                    (self.accepted_parts.lock()).insert(source, live.htlc.payment_hash);
+                }
+            }
+        }
+    }
+
     /// Notes the final result of `RequestAllowance` for `source`. A refusal ends its whole payment.
     pub(super) fn update_accepted_parts(&self, source: Source, is_accepted: bool) {
         let Some(live) = self.find_unfailed_htlc(source) else {

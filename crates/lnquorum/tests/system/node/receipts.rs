@@ -10,7 +10,7 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Payment, Resolution};
 
-use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT};
+use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_for_all_voters};
 
 /// Kills the node with two pending parts, and returns their unrecorded receipt.
 async fn stop_with_two_parts() -> (Fixture, Receipt) {
@@ -45,8 +45,12 @@ async fn stop_with_two_parts() -> (Fixture, Receipt) {
 }
 
 /// Stores a receipt for two parts, and with `is_disclosed` the preimage of the second. The first part
-/// expires in 20 blocks. Returns what each channel receives after `downtime_blocks`.
-async fn resume_receipt(stage: ReceiptStage, is_disclosed: bool, downtime_blocks: u32) -> [u64; 2] {
+/// expires in 20 blocks. The node restarts after `downtime_blocks`.
+async fn restart_with_receipt(
+    stage: ReceiptStage,
+    is_disclosed: bool,
+    downtime_blocks: u32,
+) -> Fixture {
     let (mut fixture, receipt) = stop_with_two_parts().await;
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     let client = Client::connect(&directory).await.unwrap();
@@ -64,6 +68,12 @@ async fn resume_receipt(stage: ReceiptStage, is_disclosed: bool, downtime_blocks
     fixture.ledger.mine(downtime_blocks).await.unwrap();
     fixture.cluster.start(Process::Watchtower).unwrap();
     fixture.start_node().await;
+    fixture
+}
+
+/// Returns what each channel receives after [`restart_with_receipt`].
+async fn resume_receipt(stage: ReceiptStage, is_disclosed: bool, downtime_blocks: u32) -> [u64; 2] {
+    let fixture = restart_with_receipt(stage, is_disclosed, downtime_blocks).await;
     (fixture.wait_until_both_idle(0).await)
         .map(|summary| summary.local_balance_msat - PUSH_SAT * 1000)
 }
@@ -77,10 +87,20 @@ async fn undisclosed_receipt_with_an_unclaimable_part_fails_all_parts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unreleased_receipt_with_claimable_parts_fulfills_all_parts() {
-    // After one block a new payment would be refused, but a minority may have this one's release.
-    for downtime_blocks in [0, 1] {
-        let received_msat = resume_receipt(ReceiptStage::Accepted, false, downtime_blocks).await;
-        assert_eq!(received_msat, [FORWARD_MSAT; 2]);
+    let received_msat = resume_receipt(ReceiptStage::Accepted, false, 0).await;
+    assert_eq!(received_msat, [FORWARD_MSAT; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreleased_receipt_within_19_blocks_of_an_expiry_fails_all_parts() {
+    let fixture = restart_with_receipt(ReceiptStage::Accepted, false, 1).await;
+    fixture.wait_for_watchtower_state(true).await;
+    wait_for_all_voters(&fixture.control, &fixture.ledger).await;
+    // A minority may have the release, so the parts stay until the failure height.
+    fixture.wait_until_both_idle(1).await;
+    fixture.ledger.mine(15).await.unwrap();
+    for summary in fixture.wait_until_both_idle(0).await {
+        assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000);
     }
 }
 

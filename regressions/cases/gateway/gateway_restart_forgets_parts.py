@@ -1,0 +1,27 @@
+"""After a restart of the gateway, RecordPreimage for one part no longer records the preimage for the other.
+
+--control: the gateway does not restart.
+"""
+
+from gateway_channel import GatewayChannel
+from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
+from peer import PEER, build_addition
+
+
+def check_parts():
+    with run_gateway_cluster() as cluster:
+        gateway = cluster.start_gateway()
+        channels = [GatewayChannel(cluster) for _ in range(2)]
+        for channel in channels:
+            channel.commit_updates(PEER, build_addition(100_000_000, cluster.get_height() + 200))
+        for channel in channels:
+            channel.call_slot("RequestAllowance", htlc_id=0)
+        if not IS_CONTROL:
+            gateway.kill_process()
+            cluster.start_gateway()
+        channels[0].call_slot("RecordPreimage", preimage=bytes(32), htlc_id=0)
+        recorded = [bool(channel.call_slot("GetChannel").htlcs[0].recorded_preimage) for channel in channels]
+        return all(recorded), "recorded preimages [True, True]", recorded
+
+
+run_check(check_parts)

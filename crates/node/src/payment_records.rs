@@ -38,7 +38,8 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
     let mut entries = (state.iter()).filter_map(|state| state.payments.find_entry(&payment_hash));
     let needs_unroute = matches!(reported, Outcome::Released(Evidence::Certified))
         && entries.any(|entry| entry.parts.contains(&route));
-    let is_failed = history.is_part_failed(payment_hash, &route);
+    let is_failed = history.is_part_failed(payment_hash, &route)
+        || get_records(node).is_part_failed(payment_hash, route.slot, route.ticket);
     let mut outcome = match reported {
         Outcome::Forgotten if is_failed => Outcome::Released(Evidence::Certified),
         _ => reported,
@@ -49,6 +50,7 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
         let mut operations = vec![Operation::ReleasePaymentRecord {
             payment_hash,
             route,
+            is_failed: true,
         }];
         operations.extend(needs_unroute.then_some(Operation::UnroutePayment {
             payment_hash,
@@ -69,7 +71,7 @@ pub(crate) async fn certify_history(node: &Node) {
     let mut missing = node.payment_history.list_paid_records();
     missing.retain(|paid| records.find_record(paid.payment_hash, paid.route).is_none());
     missing.sort_by_key(|paid| paid.route.cltv_expiry);
-    let free_count = MAX_PAYMENT_RECORD_COUNT.saturating_sub(records.count_records());
+    let free_count = MAX_PAYMENT_RECORD_COUNT.saturating_sub(records.iter().count());
     certify_records(node, &missing[missing.len().saturating_sub(free_count)..]).await;
 }
 

@@ -36,6 +36,9 @@ const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Payments {
     waiters: Mutex<HashMap<(Slot, Ticket), oneshot::Sender<Outcome>>>,
+    /// The outcomes that were reported without a waiter before `is_resumed`. The resolver reports
+    /// each only once. It is locked after `waiters`.
+    early_outcomes: Mutex<HashMap<(Slot, Ticket), Outcome>>,
     /// The error message for each part with a waiter that the devices or the peer have refused.
     refusals: Mutex<HashMap<(Slot, Ticket), String>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
@@ -67,9 +70,26 @@ impl Payments {
     }
 
     pub fn report_outcome(&self, slot: Slot, ticket: Ticket, outcome: Outcome) {
-        if let Some(waiter) = self.waiters.lock().remove(&(slot, ticket)) {
+        let mut waiters = self.waiters.lock();
+        if let Some(waiter) = waiters.remove(&(slot, ticket)) {
             let _ = waiter.send(outcome);
+        } else if !*self.is_resumed.borrow() {
+            let mut outcomes = self.early_outcomes.lock();
+            if !matches!(outcomes.get(&(slot, ticket)), Some(Outcome::Fulfilled(_))) {
+                outcomes.insert((slot, ticket), outcome);
+            }
         }
+    }
+
+    /// Returns the receiver for the outcome of the part on `route`.
+    fn register_waiter(&self, route: &Route) -> oneshot::Receiver<Outcome> {
+        let (key, (sender, receiver)) = ((route.slot, route.ticket), oneshot::channel());
+        let mut waiters = self.waiters.lock();
+        match self.early_outcomes.lock().remove(&key) {
+            Some(outcome) => drop(sender.send(outcome)),
+            None => drop(waiters.insert(key, sender)),
+        }
+        receiver
     }
 }
 
@@ -158,9 +178,10 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
                 ));
             }
             None => {
-                return result.map(|preimage| PaymentReceipt {
-                    preimage,
+                // The peer can fulfill some parts and fail the others.
+                return Ok(PaymentReceipt {
                     attempt_count,
+                    ..repeat_receipt(node, &request, result?)?
                 });
             }
             Some((_, _, Ok(Outcome::Fulfilled(preimage)))) => result = Ok(preimage),
@@ -189,7 +210,7 @@ fn repeat_receipt(
     let is_paid_to_peer = |record: &&PaymentRecord| {
         record.preimage.is_some()
             && (node.registry.find_by_slot(record.route.slot))
-                .is_none_or(|channel| channel.setup.peer_id == request.peer_id)
+                .is_some_and(|channel| channel.setup.peer_id == request.peer_id)
     };
     let paid_msat = (records.iter().filter(is_paid_to_peer))
         .map(|record| record.route.amount_msat)
@@ -244,6 +265,7 @@ async fn release_unknown_parts(
             |PaymentRecord { route, .. }| Operation::ReleasePaymentRecord {
                 payment_hash,
                 route,
+                is_failed: false,
             },
         )
         .collect();
@@ -279,8 +301,13 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
         .map(|route| (route.slot, route.ticket))
         .collect();
     let table = node.client.get_allowance_table();
-    parts.extend((table.charges.list_payment_parts(*payment_hash)).map(|(part, _)| part));
     let records = get_records(node);
+    // A charge outlasts the failure of its part.
+    parts.extend(
+        (table.charges.list_payment_parts(*payment_hash))
+            .map(|(part, _)| part)
+            .filter(|&(slot, ticket)| !records.is_part_failed(*payment_hash, slot, ticket)),
+    );
     parts.extend(
         (records.list_records(*payment_hash))
             .map(|record| (record.route.slot, record.route.ticket)),
@@ -299,8 +326,8 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
         {
             channel.retain_ticket(ticket);
             node.payment_history.restore_offer(&offer);
-            let node = node.clone();
-            tokio::spawn(async move { drop(finish_part(&node, &channel, offer).await) });
+            let (node, receiver) = (node.clone(), node.payments.register_waiter(&offer.route));
+            tokio::spawn(async move { drop(finish_part(&node, &channel, offer, receiver).await) });
         }
     };
     (node.payment_history.list_pending_offers().into_iter()).for_each(&mut resume_part);
@@ -355,6 +382,7 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
         }
     }
     node.payments.is_resumed.send_replace(true);
+    node.payments.early_outcomes.lock().clear();
     node.unrebuilt_slot_count.fetch_sub(1, Ordering::SeqCst);
     certify_history(&node).await;
 }
@@ -535,7 +563,7 @@ async fn send_part(
         channel.drop_ticket(route.ticket);
         return Err(error.into());
     }
-    finish_part(node, channel, offer).await
+    finish_part(node, channel, offer, node.payments.register_waiter(&route)).await
 }
 
 /// Hands `offer` to its channel, waits for the outcome, and certifies that.
@@ -543,13 +571,9 @@ async fn finish_part(
     node: &Node,
     channel: &ChannelHandle,
     offer: Offer,
+    receiver: oneshot::Receiver<Outcome>,
 ) -> Result<Outcome, ControlError> {
     let route = offer.route;
-    let (sender, receiver) = oneshot::channel();
-    node.payments
-        .waiters
-        .lock()
-        .insert((route.slot, route.ticket), sender);
     channel.send_input(Input::Offer(Box::new(offer.clone())));
     let outcome = receiver
         .await

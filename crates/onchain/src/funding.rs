@@ -60,6 +60,7 @@ impl FundingPlan {
         Operation::SetFundingTerms(Arc::new(FundingTerms {
             inputs: self.inputs.clone(),
             fee_sat: self.fee_sat,
+            is_broadcast: false,
         }))
     }
 }

@@ -257,6 +257,8 @@ pub enum Operation {
         payment_hash: [u8; 32],
         /// The part.
         route: Route,
+        /// Whether to record the failure. It is `false` if an approval overrides an unknown outcome.
+        is_failed: bool,
     },
 }
 

@@ -1,8 +1,11 @@
 //! The funding transaction, until it confirms or the channel is abandoned.
 
+use std::sync::Arc;
+
+use lnquorum_client::StepRequest;
 use lnquorum_onchain::{FUNDING_TIMEOUT_BLOCKS, FundingPlan};
-use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{FundingTerms, Operation, Phase};
 use tokio::time::Instant;
 
 use super::{Annotation, ChannelTask, LONG_RETRY_DELAY};
@@ -13,6 +16,7 @@ impl ChannelTask {
     }
 
     /// Makes sure, once for each block, that our funding transaction is in the mempool and pays enough.
+    /// After the timeout it only bumps one that the mempool has: the peer may have forgotten the channel.
     pub(super) async fn broadcast_funding(&mut self) {
         let height = self.node.follower.get_height();
         let is_current = self.is_funding_broadcast && self.funding_height == height;
@@ -27,23 +31,79 @@ impl ChannelTask {
             self.is_funding_broadcast = false;
             return;
         }
+        if height.is_none_or(|height| height >= self.get_timeout_height()) {
+            let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
+            let spenders = (self
+                .node
+                .follower
+                .get_rpc()
+                .get_mempool_spenders(&outpoints))
+            .await;
+            if !(spenders.as_ref()).is_ok_and(|spenders| spenders.contains(&Some(plan.txid))) {
+                self.is_funding_broadcast &= height.is_none() || spenders.is_err();
+                self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
+                return;
+            }
+        }
         let result = wallet.broadcast_funding(plan, self.handle.slot).await;
         (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
         if let Err(error) = result {
             tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
             self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
-        } else if !self.has_broadcast_funding() {
+            return;
+        }
+        self.certify_funding_broadcast();
+        if !self.has_broadcast_funding() {
             let update = |annotation: &mut Annotation| annotation.has_broadcast_funding = true;
             // The log reports its own failure, and the next step then stops the node.
             (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
         }
     }
 
+    /// Sets [`FundingTerms::is_broadcast`] in a separate task, so that no rebroadcast waits for an
+    /// update quorum. After a failure, the next block repeats it.
+    fn certify_funding_broadcast(&self) {
+        let (client, slot) = (self.node.client.clone(), self.handle.slot);
+        let Some(terms) = self
+            .find_funding_terms()
+            .filter(|terms| !terms.is_broadcast)
+        else {
+            return;
+        };
+        let request = StepRequest {
+            slot,
+            operations: vec![Operation::SetFundingTerms(Arc::new(FundingTerms {
+                is_broadcast: true,
+                ..FundingTerms::clone(&terms)
+            }))],
+            note: self.note.encode(),
+            peer_nonce: None,
+        };
+        tokio::spawn(async move {
+            if let Err(error) = client.submit(request).await {
+                tracing::debug!(slot, %error, "cannot certify the broadcast of the funding");
+            }
+        });
+    }
+
+    /// Reads the client's state, because this task's can lack the step of [`Self::certify_funding_broadcast`].
+    fn find_funding_terms(&self) -> Option<Arc<FundingTerms>> {
+        let state = self.node.client.get_state(self.handle.slot)?;
+        state.channel.as_ref()?.funding_terms.clone()
+    }
+
+    fn get_timeout_height(&self) -> u32 {
+        (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS)
+    }
+
     /// A commitment cannot confirm without its parent, so the broadcasts continue during a force
     /// close. A transaction that the ledger has never accepted is dropped instead, which costs no fee.
     pub(super) async fn broadcast_funding_of_closing_channel(&mut self) {
         let outpoint = self.handle.setup.context.parameters().funding_outpoint;
-        if !self.is_funding_broadcast && !self.has_broadcast_funding() {
+        let is_certified = self
+            .find_funding_terms()
+            .is_some_and(|terms| terms.is_broadcast);
+        if !self.is_funding_broadcast && !self.has_broadcast_funding() && !is_certified {
             self.release_funding_plan();
         } else if self.handle.get_funding_depth(&self.node) == 0
             && !self.node.follower.is_known_spent(&outpoint)
@@ -60,8 +120,7 @@ impl ChannelTask {
     /// funding transaction, or as soon as that is double-spent at `confirmation_depth`. The resolver
     /// keeps watching the funding outpoint.
     pub(super) async fn check_funding_timeout(&mut self) {
-        let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
-        let is_timed_out = self.node.follower.get_height() >= Some(timeout_height);
+        let is_timed_out = self.node.follower.get_height() >= Some(self.get_timeout_height());
         // The inputs are read first, so the reads below see a spend by the funding itself.
         let is_input_spent = self.is_funding_double_spent() || self.is_funding_input_spent();
         if self.is_funding_broadcast || !(is_timed_out || is_input_spent) {

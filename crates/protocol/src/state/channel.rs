@@ -87,6 +87,8 @@ pub struct FundingTerms {
     pub inputs: Vec<WalletInput>,
     /// Its fee.
     pub fee_sat: u64,
+    /// Whether a mempool has accepted it. A force close cancels it only until then.
+    pub is_broadcast: bool,
 }
 
 /// The part of a [`Channel`] that is encoded only if it differs from the default.

@@ -3,10 +3,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{MerkleSet, Route, SetEntry};
+use crate::{MerkleSet, Route, SetEntry, Slot, Ticket};
 
 /// The most records. A further one replaces the oldest.
 pub const MAX_PAYMENT_RECORD_COUNT: usize = 8_192;
+/// The most failed parts, which are kept in addition. A further one replaces the oldest.
+const MAX_FAILED_PART_COUNT: usize = 1_536;
 
 /// A part that is not known to have failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,8 @@ pub(crate) struct SequencedRecord {
     /// The sequence number of the step that wrote the record.
     sequence: u64,
     record: PaymentRecord,
+    /// Whether the entry only marks a failed part, which a charge or another host's history can still name.
+    is_failed: bool,
 }
 
 impl SetEntry for SequencedRecord {
@@ -52,22 +56,37 @@ fn compute_key(payment_hash: &[u8; 32]) -> u32 {
 }
 
 impl PaymentRecords {
-    /// Returns the number of records.
+    /// Returns the number of records and failed parts.
     pub fn count_records(&self) -> usize {
         self.0.as_ref().map_or(0, MerkleSet::count_entries)
     }
 
     /// Lists all records.
     pub fn iter(&self) -> impl Iterator<Item = PaymentRecord> {
-        (self.0.iter().flat_map(MerkleSet::iter)).map(|entry| entry.record)
+        (self.0.iter().flat_map(MerkleSet::iter))
+            .filter(|entry| !entry.is_failed)
+            .map(|entry| entry.record)
     }
 
     /// Lists the records of `payment_hash`.
     pub fn list_records(&self, payment_hash: [u8; 32]) -> impl Iterator<Item = PaymentRecord> {
+        (self.list_entries(payment_hash))
+            .filter(|entry| !entry.is_failed)
+            .map(|entry| entry.record)
+    }
+
+    /// Tells whether the part of `payment_hash` with `ticket` of `slot` is recorded as failed.
+    pub fn is_part_failed(&self, payment_hash: [u8; 32], slot: Slot, ticket: Ticket) -> bool {
+        self.list_entries(payment_hash).any(|entry| {
+            entry.is_failed
+                && (entry.record.route.slot, entry.record.route.ticket) == (slot, ticket)
+        })
+    }
+
+    fn list_entries(&self, payment_hash: [u8; 32]) -> impl Iterator<Item = &SequencedRecord> {
         (self.0.iter())
             .flat_map(move |set| set.get_leaf(compute_key(&payment_hash)))
-            .map(|entry| entry.record)
-            .filter(move |record| record.payment_hash == payment_hash)
+            .filter(move |entry| entry.record.payment_hash == payment_hash)
     }
 
     /// Returns the record of the part of `payment_hash` on `route`.
@@ -78,7 +97,28 @@ impl PaymentRecords {
     /// Adds `record` in step `sequence`, or replaces the record of the same part.
     pub(crate) fn insert_record(&mut self, sequence: u64, record: PaymentRecord) {
         self.remove_record(record.payment_hash, record.route);
-        (self.0.get_or_insert_default()).insert(SequencedRecord { sequence, record });
+        (self.0.get_or_insert_default()).insert(SequencedRecord {
+            sequence,
+            record,
+            is_failed: false,
+        });
+    }
+
+    /// Replaces the record of the part on `route`, if it has one, with its failure in step `sequence`.
+    pub(crate) fn insert_failure(&mut self, sequence: u64, payment_hash: [u8; 32], route: Route) {
+        self.remove_record(payment_hash, route);
+        let record = PaymentRecord {
+            payment_hash,
+            route,
+            is_approved: false,
+            preimage: None,
+        };
+        (self.0.get_or_insert_default()).insert(SequencedRecord {
+            sequence,
+            record,
+            is_failed: true,
+        });
+        self.remove_oldest_entries(true, MAX_FAILED_PART_COUNT);
     }
 
     pub(crate) fn remove_record(&mut self, payment_hash: [u8; 32], route: Route) {
@@ -94,11 +134,24 @@ impl PaymentRecords {
 
     /// Removes the oldest records above [`MAX_PAYMENT_RECORD_COUNT`].
     pub(crate) fn remove_excess_records(&mut self) {
-        if let Some(set) = &mut self.0
-            && set.count_entries() > MAX_PAYMENT_RECORD_COUNT
-        {
-            let mut entries = Vec::from_iter(set.iter().copied());
-            let excess_count = entries.len() - MAX_PAYMENT_RECORD_COUNT;
+        self.remove_oldest_entries(false, MAX_PAYMENT_RECORD_COUNT);
+    }
+
+    /// Keeps the newest `max_count` of the entries with `is_failed`.
+    fn remove_oldest_entries(&mut self, is_failed: bool, max_count: usize) {
+        let Some(set) = self
+            .0
+            .as_mut()
+            .filter(|set| set.count_entries() > max_count)
+        else {
+            return;
+        };
+        let mut entries = Vec::from_iter(
+            set.iter()
+                .filter(|entry| entry.is_failed == is_failed)
+                .copied(),
+        );
+        if let Some(excess_count) = entries.len().checked_sub(max_count) {
             for entry in entries.select_nth_unstable(excess_count).0 {
                 set.remove(entry);
             }
@@ -154,6 +207,29 @@ mod tests {
         assert!(bytes.len() - table.count_entry_bytes() < 100);
         assert!(bytes.len() < 900 << 10, "{}", bytes.len());
         assert_eq!(borsh::from_slice::<PaymentTable>(&bytes).unwrap(), table);
+    }
+
+    #[test]
+    fn failures_replace_only_older_failures_and_fit_beside_full_records() {
+        let mut records = build_full_records();
+        let tickets = LAST_SEQUENCE + 1..=LAST_SEQUENCE + 1 + MAX_FAILED_PART_COUNT as u64;
+        for record in tickets.clone().map(build_record) {
+            records.insert_failure(record.route.ticket, record.payment_hash, record.route);
+        }
+        records.remove_excess_records();
+        let is_failed =
+            |ticket| records.is_part_failed(build_record(ticket).payment_hash, 1, ticket);
+        assert!(
+            (1..=LAST_SEQUENCE).all(|ticket| has_record(&records, ticket) && !is_failed(ticket))
+        );
+        assert!(!is_failed(*tickets.start()));
+        assert!(
+            tickets
+                .skip(1)
+                .all(|ticket| is_failed(ticket) && !has_record(&records, ticket))
+        );
+        let byte_count = borsh::to_vec(&records).unwrap().len();
+        assert!(byte_count < 900 << 10, "{byte_count}");
     }
 
     #[test]

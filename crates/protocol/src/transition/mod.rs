@@ -242,7 +242,8 @@ impl Draft<'_> {
             Operation::ReleasePaymentRecord {
                 payment_hash,
                 route,
-            } => self.release_payment_record(*payment_hash, *route)?,
+                is_failed,
+            } => self.release_payment_record(*payment_hash, *route, *is_failed)?,
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,

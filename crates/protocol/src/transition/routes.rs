@@ -212,9 +212,14 @@ impl Draft<'_> {
         &mut self,
         payment_hash: [u8; 32],
         route: Route,
+        is_failed: bool,
     ) -> Result<(), Violation> {
         Rule::PaymentApproval.require_equal("slot", self.state.slot, PAYMENT_SLOT)?;
-        (self.state.payments.records).remove_record(payment_hash, route);
+        let records = &mut self.state.payments.records;
+        match is_failed {
+            true => records.insert_failure(self.state.sequence, payment_hash, route),
+            false => records.remove_record(payment_hash, route),
+        }
         self.effects.link_checks.push(LinkCheck::UnclaimedPayment {
             slot: route.slot,
             payment_hash,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_crypto::CryptoError;
-use lnquorum_protocol::{InvalidRequest, Refusal, Rule, Slot, Violation};
+use lnquorum_protocol::{InvalidRequest, Missing, Refusal, Rule, Slot, Violation};
 use tokio::time::Instant;
 
 use crate::LogError;
@@ -118,6 +118,19 @@ impl From<InvalidRequest> for ClientError {
 }
 
 impl ClientError {
+    /// Returns the policy rule that refused the request, if one did.
+    pub fn find_rule(&self) -> Option<Rule> {
+        match self {
+            Self::SignCheck { violation, .. } => Some(violation.rule),
+            Self::Rejected(refusal) | Self::Refused(refusal) => match refusal {
+                Refusal::Policy(violation) => Some(violation.rule),
+                Refusal::NotYet(Missing::Evidence(rule, _)) => Some(*rule),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     /// Returns [`Self::get_action_for`] an update of ours.
     pub fn get_action(&self) -> Action {
         self.get_action_for(Origin::OwnUpdate)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use lnquorum_client::{Action, ClientError, Origin};
 use lnquorum_ledger::RpcError;
 use lnquorum_onchain::{OnChainError, WithdrawalError};
-use lnquorum_protocol::{ManifestError, Missing, Refusal, Ticket, Violation};
+use lnquorum_protocol::{ManifestError, Refusal, Rule, Ticket, Violation};
 use lnquorum_setup::SetupError;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -65,26 +65,20 @@ impl CallError {
             Action::FailChannel => Code::Aborted,
         };
         let mut status = Status::new(code, error.to_string());
-        let rule = match error {
-            ClientError::SignCheck { htlc_id, violation } => {
-                if action == Action::DropUpdate {
-                    (status.metadata_mut()).insert("lnquorum-htlc-id", (*htlc_id).into());
-                }
-                Some(violation.rule)
-            }
-            ClientError::Rejected(refusal) | ClientError::Refused(refusal) => match refusal {
-                Refusal::Policy(violation) => Some(violation.rule),
-                Refusal::NotYet(Missing::Evidence(rule, _)) => Some(*rule),
-                _ => None,
-            },
-            _ => None,
-        };
+        if let ClientError::SignCheck { htlc_id, .. } = error
+            && action == Action::DropUpdate
+        {
+            (status.metadata_mut()).insert("lnquorum-htlc-id", (*htlc_id).into());
+        }
+        Self(status).with_rule(error.find_rule())
+    }
+
+    fn with_rule(mut self, rule: Option<Rule>) -> Self {
         if let Some(rule) = rule {
-            status
-                .metadata_mut()
+            (self.0.metadata_mut())
                 .insert("lnquorum-rule", MetadataValue::from_static(rule.name()));
         }
-        Self(status)
+        self
     }
 
     /// Names the offered HTLC that was refused.
@@ -109,6 +103,7 @@ impl From<OnChainError> for CallError {
             true => Status::unavailable(error.to_string()),
             false => Status::failed_precondition(error.to_string()),
         })
+        .with_rule(error.find_rule())
     }
 }
 
@@ -124,7 +119,7 @@ impl From<WithdrawalError> for CallError {
             | WithdrawalError::Reserved => Code::Unavailable,
             WithdrawalError::Expired | WithdrawalError::Conflict { .. } => Code::FailedPrecondition,
         };
-        Self(Status::new(code, error.to_string()))
+        Self(Status::new(code, error.to_string())).with_rule(error.find_rule())
     }
 }
 

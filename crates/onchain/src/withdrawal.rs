@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use lnquorum_ledger::{ConfirmedSpend, RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
-use lnquorum_protocol::{Act, Approval, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
 use crate::fees::FeeTarget;
@@ -69,6 +69,17 @@ pub enum WithdrawalError {
         /// Why the next one failed.
         cause: Box<Self>,
     },
+}
+
+impl WithdrawalError {
+    /// Returns the policy rule that refused a transaction, if one did.
+    pub fn find_rule(&self) -> Option<Rule> {
+        match self {
+            Self::Failed(error) => error.find_rule(),
+            Self::Incomplete { cause, .. } => cause.find_rule(),
+            _ => None,
+        }
+    }
 }
 
 impl From<OnChainError> for WithdrawalError {

@@ -1,6 +1,6 @@
 # Leads that nobody has settled
 
-Model-run tests of the fixes left these suspicions. Later fixes may have settled some. Each section names what was tested.
+Model-run tests of the fixes left these suspicions. [verdicts.md](verdicts.md) settles many of those before "Second tests". Each section names what was tested.
 
 ## The core
 
@@ -163,3 +163,101 @@ By reading:
 - e013e54, by reading: after the timeout, two cancellations and one release among the K devices now count as released.
 - 63d2e3a, by reading: `resume_reorganized_close` also applies to a peer's commitment in phase Shutdown, and the resolver sends no second Closing event. One probe was inconclusive: no fail-back, and the incoming settlement was not checked.
 - c87ddc1: the node's three-block claim without watchtowers is untested (errors in the probe).
+
+## Second tests: connectors
+
+- **Unexplained, once:** after SIGSTOP and then SIGCONT or a kill and restart, device0 logged nothing and refused connections for 100 s, until its next restart (logs/silent_voter_*). Its exit status was not recorded. The shell job that launched the harness ended in the same second, so the harness is suspect. A rerun with 1,000 more restarts did not repeat it.
+- `unroute_htlc` for a forward that is fulfilled only in a split step's version returns `UNAVAILABLE` ("the voters refused"), not `FAILED_PRECONDITION` (work/resolved_rotation.py split, 3 of 3). The step was submitted, so a repetition may abort the incoming channel. It takes a caller's mistake.
+- Above the budget, one `cancel_ticket` on a channel above 32 KiB hangs, and blocks that channel's later fulfillments (work/memory_budget.py). Within I2, but `status` does not report the exceeded budget.
+- Read only: `BroadcastFunding` lacks the `check_slot_unretired` that 5e2d614 added to `SignFunding`.
+- Read only: `BroadcastFunding` releases inputs at depth 1, so a reorganization leaves them free until the next call.
+- `resolved` did not arrive while an incoming HTLC without a preimage stayed unspent, 200 blocks after its expiry. Probably intended; gateway_load.py no longer requires it there.
+- Not run: I1's byte limits, I5, the handshake, control and TLS pools, c87ddc1, and 5e2d614's retired slots and repeated drain.
+
+Load scripts with checkers are in work/ (`. work/env.sh`): gateway_load.py, hostile_caller.py, lifecycle_stages.py, memory_budget.py, resolved_rotation.py.
+Failures that they print and that are no finds: lifecycle_stages.py reports the documented closee replay after a restart, and 3 unresolved channels a run (presumably those force closed with an unexpired HTLC; not verified); resolved_rotation.py lists the peer's 565,000 sat as unspent.
+
+## Second tests: operator
+
+Seen:
+1. `status` shows `-` for SECRETS TO COPY and LAG of a voter that dials out, and counts it as healthy. So the runbook's "let each copy finish" cannot be checked there. No loss was tried.
+2. With one witness, three dialing devices and both coordinator keys replaced, a wiped listening device stays `down` (work/sequence_fuzz.py 11). docs/approvals.md admits this; its remedy was not tried.
+   That `status` also printed "at least one is current" above the only watchtower's "NO pass".
+3. If HTLCs and old multi-id allowances fill the reserve, step 6 of the upgrade prints CANNOT forward until HTLCs end (once). No loss.
+4. A recovery of intact devices with a full slot pool but no channel searches all 1,000,000 slots.
+
+By reading:
+5. A paid, approved payment whose entry has expired and is removed is in neither source of `list_certified_parts`. Another host may pay it again within 24 hours, under the daily limit.
+6. No code that I read copies receipts or offer statements to a wiped voter while the node keeps running.
+7. 328e027: a repeated `sweep` counts an uncertified channel that is already closed and swept as `unfunded_count`, and so always says to run it again.
+8. dc25e52: the wait has a fixed deadline of `IDLE_TIMEOUT`, not one since the last progress, and reads only voter 0. Three runs with voter 0 at 600 ms passed.
+
+Harness: in the load runs ops1 and up1 to up3, channels were force closed during the final fast mining, while the script held HTLCs past their expiry.
+After it resolved them first, up5 and up7 had no such close. The "P8 updates continue" rows coincide with the upgrade's planned stop.
+
+## Second tests: record
+
+1. **Two `channel open` commands exited with 0, and their fundings never confirmed** (run g, once, keyed anchors, a9b1de45 and ef95af99, at 30.6 s).
+   Withdrawals followed at 30.6 and 34.8 s, then a depth-1 reorganization and a failover at 38 s. Either the reorganization evicted the fundings and the standby has no
+   funding plan (node/src/channel/funding.rs:21; close to a suspected issue), or the withdrawals replaced them. 
+2. **`channel list` shows resolved channels as `closing`** about 4 s after a start with an empty node disk (run d: 30 entries; run long: 24). It may be transient; the duration was not measured.
+3. **A close at an HTLC's deadline sends no `error`** to the connected peer (node/src/monitor.rs:152 calls `mark_closing`). The peer's commitment_signed gets no reply, so after 60 s it drops
+   the connection with all its channels. 7 reply timeouts in 3 runs; 2 were traced to this.
+4. **A rotation is refused after a witness has missed a force close** (run g; its link was down for 7 s). The refusal is documented. But `drain --wait` and `join --wait` did not exit within 100 s
+   after every `switch` had exited with 1, and the node made no update meanwhile. Blocks continued, and a forward of 6,810 sat was both claimed downstream and failed back, probably as a write-off (N14).
+5. **A restart resets the 60 s timeout of an incomplete payment** (N5; node/src/invoices.rs, `expire_part`). Two parts waited 115 s.
+6. **Memory had no plateau after 26 minutes** at 8 forwards/s: device0 18 to 52 MB, witness0 16 to 46 MB, node 46 to 77 MB; about 0.8 MB a minute at the end. It may be caches.
+7. Three `pay` commands of run long did not exit within 100 s. Each had a part on a channel that closed, which the checker exempts.
+8. **Run h (recovery ending), not examined:** `approval submit` exited with 3 forty times. One `pay` exited with 0 although the checker saw no fulfilled part (be4878a237dd; it does not
+   trace preimages on breached channels). Its "exit status 1: a close has no effect" is probably the recovery's own close. Run i repeated lead 2 (46 entries).
+
+## Second tests: payouts
+
+All by reading only:
+- `pay` exits with 3 for any unreachable node, also on a first run.
+- `repeat_receipt` counts a part on a channel missing from the registry as paid to any peer.
+- The gateway maps `WithdrawalError::Failed` to UNAVAILABLE, so a caller cannot tell a policy refusal from an outage by its code.
+- A hostile node's `SetFundingTerms` can name any inputs, and so delay withdrawals until that channel is force-closed.
+- Not run: 8,192 records, 1,024 approvals, reorganized fundings, the gateway.
+
+## Second tests: receipts
+
+- `admin/src/recovery/receipts.rs`: a part that the node *failed* counts as finished, so a recovery with one minority record claims the rest and reveals the preimage. It also claims until 1 block before the first expiry, although a claim takes 2.
+- `PreimageTally::is_complete`: a height of `None`, or of a lagging ledger view, counts as timely. K voters that resume from a pause may turn a late write into a complete one.
+- A multi-part receipt that the memory budget refuses is `Accepted` in the node's memory, so its parts wait until 4 blocks before the expiry, not 60 s.
+- A running node does not encrypt a released receipt again for an added watchtower.
+- The gateway ignores a failed `record_receipt` after 1 s, so its records are not atomic then.
+- README's known issues 4 to 8 and CHANGELOG line 46 were not updated with e68346e6.
+- `fail_claimed_forward` (97a60731): its comment and name still describe a watchtower that loses its memory.
+
+
+| Test | Was the old one wrong? | As strict? |
+|---|---|---|
+| `timed_out_receipt_is_released` | Its precondition no longer holds (ran it: the watchtower closes). | Same assertion, but no live watchtower during the outage. |
+| `receipt_harness`, `released_receipt_outlives_part` | It needed the plain preimage. | No: nothing is disclosed, and one batch of blocks hides `disclosure_without_quorum`. |
+| `node/receipts.rs` | No: it stated N5's 19 blocks. | No: the same input now expects fulfillment; failure is tested at 4 blocks, with the watchtower down. |
+| `recovery_uses_a_timed_out_release...` | Design changed. | It tests only the listing; `may_claim_receipt` has only the two cases. |
+| Other client tests | Cancellations no longer exist. | Equivalent or stricter. |
+| 97a60731, de3f654c | A second path hid the mutation. | Yes; `watchtower_gives_the_voters_a_preimage...` covers that path. |
+| e2833836, 6ed3116f | New cases only. | |
+
+## Second tests: reserve
+
+- Not run: unsigned-route decoys through the gateway, against a real claim that cannot pay for a split and so yields to a backlog in its last block.
+- Not run: a restart that limits a close to 117,000 sat while its change has extra outputs; a full allowance table without witnesses beside a stopped device.
+- Not run: a rotation or an upgrade between a transfer and its payout; a withdrawal from the reserve with several parts.
+- Seen: the console shows "Withdraw from the wallet" and "transactions 1" for a withdrawal from the reserve, and does not mention the transfer.
+- Seen: without witnesses and with two watchtowers, a reserve of 300,000 sat backs 0 sat; `status` does not name the minimum locks, and advises raising fee_reserve_sat, which cannot help.
+
+## Second tests: rotation
+
+By reading: a watchtower write between two switch commands forces an abort (publish_records); a sealed voter cannot republish .records; a partly copied .vote is not polled again; inherited.bin is not deleted. Not run: inherited records, liars, docs as typed. work/table_step.py direct: see work/t.direct.log.
+
+## Second tests: settings
+
+- Read only: `earlier_votes` (voting.rs:285) lets K-1 liars and one honest voter without the amendment, even a witness, restore older link limits (Open terms, write-offs, confirmation_depth) on all voters. Before, a successful `submit` left at most 4 of the 5 required votes. docs/security.md says that an amendment binds the devices that have it.
+- Read only: a rotation's seal does not pass wallet fee counts to replacements. docs/security.md:51 names only a lost disk.
+- Read only: `lacks_confirmations` covers forwards, not `pay`. The comment on `check_settings_version` in status/diagnosis.rs is outdated.
+- Load: 1 to 3 s after the final restart, `closed` channels were listed as `closing` (40 of 40 and 10 of 42). It did not repeat with 4 channels; possibly an unfinished scan.
+- Load without witnesses: one channel closed on the peer's "channel_reestablish for an unknown channel". Not traced; possibly an interrupted opening.
+- Not run: write-offs in flight, `renew_older_close_request`, a missing fee estimate, the retransmission rule with a hostile caller, a rotation after a withdrawn step.

@@ -141,7 +141,13 @@ fn describe_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> (&'static 
     let parts = &withdrawal.parts;
     let amounts_sat = (parts.iter()).map(|part| part.amount_sat.unwrap_or(part.sum_inputs_sat()));
     let mut amount = format_sat(amounts_sat.fold(0, u64::saturating_add));
-    let mut title = "Withdraw from the wallet";
+    let mut title = match parts.iter().any(|part| part.account == Account::FeeReserve) {
+        true => "Withdraw from the fee reserve, which backs forwards",
+        false => "Withdraw from the wallet",
+    };
+    let transfers_sat = Vec::from_iter(
+        (parts.iter()).filter_map(|part| withdrawal.find_transfer(part, cluster)?.amount_sat),
+    );
     if parts.iter().any(|part| part.amount_sat.is_none()) {
         title = "Withdraw EVERYTHING from these accounts. Open channels need them for the fees of a force close.";
         amount += ", less the fees";
@@ -153,8 +159,18 @@ fn describe_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> (&'static 
         ),
         build_field("amount", amount),
         build_field("fee limit", format_sat(withdrawal.sum_max_fees_sat())),
-        build_field("transactions", parts.len()),
+        build_field("transactions", parts.len() + transfers_sat.len()),
     ];
+    if !transfers_sat.is_empty() {
+        let total_sat = transfers_sat.into_iter().fold(0, u64::saturating_add);
+        fields.push(build_field(
+            "transfer",
+            format_args!(
+                "{} go to the wallet first, which then pays the address",
+                format_sat(total_sat)
+            ),
+        ));
+    }
     for account in Account::ALL {
         let owned = parts.iter().filter(|part| part.account == account);
         let input_count: usize = owned.clone().map(|part| part.inputs.len()).sum();

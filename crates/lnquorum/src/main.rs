@@ -34,6 +34,7 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.process.initialize_process();
     report_result(cli.command.run(), |error| {
-        matches!(error.downcast_ref(), Some(ControlError::Pending(_)))
+        error.is::<commands::UnknownOutcome>()
+            || matches!(error.downcast_ref(), Some(ControlError::Pending(_)))
     })
 }

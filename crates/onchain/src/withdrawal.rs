@@ -20,13 +20,16 @@ pub enum WithdrawalError {
     WrongAct,
     /// One of its transactions can never confirm, and the outcome of each is at `confirmation_depth`.
     #[error(
-        "another transaction spends input {outpoint} of the withdrawal, which has paid {paid_sat} sat; propose the rest again"
+        "another transaction spends input {outpoint} of the withdrawal, which has paid {paid_sat} sat; {}",
+        format_conflict_remedy(*transferred_sat)
     )]
     Conflict {
         /// The input.
         outpoint: OutPoint,
         /// What its confirmed transactions have paid to the destination.
         paid_sat: u64,
+        /// The unpaid amount that its confirmed transfers have moved from the fee reserve to the wallet.
+        transferred_sat: u64,
     },
     /// One of its transactions has a conflict, but the outcome of it or of another is not final.
     #[error(
@@ -38,6 +41,14 @@ pub enum WithdrawalError {
         "the approval has expired and the ledger lacks a transaction of it, but one that was broadcast earlier can still confirm; use `approval propose renewal FILE`, which pays nothing twice"
     )]
     Expired,
+    /// The approval expired before any device signed a transaction of it.
+    #[error(
+        "the approval has expired, and nothing of it was signed; use `approval propose renewal FILE`"
+    )]
+    ExpiredUnsigned,
+    /// This call broadcast no transaction, and no earlier one had any signed.
+    #[error("{0}; nothing of this withdrawal was broadcast")]
+    Unsent(OnChainError),
     /// The mempool has a transfer from the fee reserve, whose payout needs its confirmation.
     #[error(
         "transaction {0} moves the amount from the fee reserve to the wallet; once it confirms, repeat the command to pay the recipient"
@@ -46,9 +57,14 @@ pub enum WithdrawalError {
     /// The ledger did not say which of the transactions it has.
     #[error("the withdrawal's state is unknown; repeat the command, which pays nothing twice: {0}")]
     Unknown(RpcError),
-    /// A funding or a concurrent call, which can be one for the same withdrawal, uses one of the inputs.
+    /// The funding with this id has reserved one of the inputs.
     #[error(
-        "a funding or a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
+        "the unconfirmed funding {0} has reserved an input of the withdrawal; `channel close --force` releases it if the ledger refuses that funding; a repetition pays nothing twice"
+    )]
+    ReservedByFunding(Txid),
+    /// A concurrent call, which can be one for the same withdrawal, uses one of the inputs.
+    #[error(
+        "a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
     )]
     Reserved,
     /// This call broadcast no transaction. An earlier one may have, and a miner can keep what the
@@ -71,11 +87,20 @@ pub enum WithdrawalError {
     },
 }
 
+fn format_conflict_remedy(transferred_sat: u64) -> String {
+    match transferred_sat {
+        0 => "propose the rest again".into(),
+        _ => format!(
+            "{transferred_sat} sat of the rest have moved from the fee reserve to the wallet, so propose those WITHOUT --fee-reserve, and only any remainder with it"
+        ),
+    }
+}
+
 impl WithdrawalError {
     /// Returns the policy rule that refused a transaction, if one did.
     pub fn find_rule(&self) -> Option<Rule> {
         match self {
-            Self::Failed(error) => error.find_rule(),
+            Self::Failed(error) | Self::Unsent(error) => error.find_rule(),
             Self::Incomplete { cause, .. } => cause.find_rule(),
             _ => None,
         }
@@ -147,6 +172,13 @@ impl Wallet {
             return Err(WithdrawalError::WrongAct);
         }
         let confirmation_depth = self.backend.get_limits().confirmation_depth;
+        let transferred_sat = ((0..).zip(withdrawal.parts.iter().zip(&statuses)))
+            .filter(|(part_index, (_, status))| {
+                transfer_fees_sat.contains_key(part_index)
+                    && matches!(status, PartStatus::Conflict { .. })
+            })
+            .filter_map(|(_, (part, _))| part.amount_sat)
+            .fold(0, u64::saturating_add);
         // Once the ledger has a part, the others are broadcast despite a conflict, which makes them final.
         if transfer_fees_sat.is_empty()
             && !(statuses.iter()).any(|status| {
@@ -158,8 +190,14 @@ impl Wallet {
                 )
             })
         {
-            check_conflicts(&statuses, confirmation_depth)?;
+            check_conflicts(&statuses, transferred_sat, confirmation_depth)?;
         }
+        let is_untouched = |statuses: &[PartStatus]| {
+            transfer_fees_sat.is_empty()
+                && (statuses.iter()).all(|status| *status == PartStatus::Unspent)
+        };
+        let is_first_attempt =
+            is_untouched(&statuses) && self.backend.is_withdrawal_unsigned(withdrawal).await;
         let mut has_effect = false;
         let result = if now_s < approval.proposal.expires_at_s {
             (self.advance_parts(
@@ -170,12 +208,14 @@ impl Wallet {
                 &mut has_effect,
             ))
             .await
+        } else if is_first_attempt {
+            return Err(WithdrawalError::ExpiredUnsigned);
         } else if statuses.contains(&PartStatus::Unspent) {
             return Err(WithdrawalError::Expired);
         } else {
             Ok(())
         };
-        check_conflicts(&statuses, confirmation_depth)?;
+        check_conflicts(&statuses, transferred_sat, confirmation_depth)?;
         let txids = Vec::from_iter(statuses.iter().filter_map(|status| match status {
             PartStatus::InMempool(txid) | PartStatus::Confirmed { txid, .. } => Some(*txid),
             _ => None,
@@ -198,6 +238,9 @@ impl Wallet {
                 part_count: statuses.len(),
                 cause: Box::new(cause),
             }),
+            Err(WithdrawalError::Failed(cause)) if is_first_attempt && is_untouched(&statuses) => {
+                Err(WithdrawalError::Unsent(cause))
+            }
             Err(cause) => Err(cause),
         }
     }
@@ -290,13 +333,13 @@ impl Wallet {
         };
         let lease = (self.get_coins(part.account)).lease_inputs(part.inputs.iter().copied());
         // A funding cannot use the inputs that `replaced` spends, so it does not block a fee bump.
-        let funding_inputs = replaced
-            .map(|_| self.list_funding_inputs())
-            .unwrap_or_default();
-        if !(part.inputs.iter()).all(|input| {
-            lease.inputs.contains(input) || funding_inputs.contains_key(&input.outpoint)
-        }) {
-            return Err(WithdrawalError::Reserved);
+        let funding_inputs = self.list_funding_inputs();
+        for input in (part.inputs.iter()).filter(|input| !lease.inputs.contains(input)) {
+            match funding_inputs.get(&input.outpoint) {
+                Some(_) if replaced.is_some() => {}
+                Some(&txid) => return Err(WithdrawalError::ReservedByFunding(txid)),
+                None => return Err(WithdrawalError::Reserved),
+            }
         }
         // A payout's change is what it leaves of its fee limit, which must not be dust.
         let has_dust = matches!(purpose, Purpose::WithdrawalPayout { .. })
@@ -354,8 +397,8 @@ impl Wallet {
         let transfer = withdrawal.find_transfer(part, self.backend.get_cluster())?;
         let to_wallet = Withdrawal {
             script_pubkey: self.get_script().into(),
-            lock_time: withdrawal.lock_time,
             parts: Vec::new(),
+            ..*withdrawal
         };
         get_paid_sat(&to_wallet, &transfer, transaction)?;
         let values_sat = transaction
@@ -440,6 +483,7 @@ fn get_paid_sat(
 /// An unspent part is not final either, because a miner may have a transaction that this mempool evicted.
 fn check_conflicts(
     statuses: &[PartStatus],
+    transferred_sat: u64,
     confirmation_depth: u32,
 ) -> Result<(), WithdrawalError> {
     let (mut conflict, mut is_pending, mut total_sat) = (None, false, 0);
@@ -465,6 +509,7 @@ fn check_conflicts(
         Some(outpoint) => Err(WithdrawalError::Conflict {
             outpoint,
             paid_sat: total_sat,
+            transferred_sat,
         }),
     }
 }

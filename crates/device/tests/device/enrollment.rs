@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::{Process, build_command, run_command};
+use crate::{Process, build_command, run_command, run_key_generation};
 
 const NAMES: [&str; 4] = ["device0", "device1", "device2", "node"];
 const SHAPE: &str = "--threshold 2 --devices 3 --witnesses 0 --network regtest --local";
@@ -232,9 +232,12 @@ fn offline_device_joins_through_copied_files() {
         let is_relayed = |name| testbed.get_path(&format!("relay/{name}.{kind}")).exists();
         consoles[0].wait_until(|_| NAMES[..2].iter().all(is_relayed).then_some(()));
         testbed.copy_new_files("relay", "device2.public");
-        testbed.run_command(&format!(
-            "setup keygen --dir device2 --exchange device2.public --fingerprint {fingerprint}"
-        ));
+        run_key_generation(
+            testbed.root.path(),
+            "device2",
+            "device2.public",
+            &fingerprint,
+        );
         // The other devices build the manifest themselves.
         fs::remove_file(testbed.get_path("device2.public/manifest.bin")).ok();
         testbed.copy_new_files("device2.public", "relay");
@@ -344,9 +347,7 @@ fn replayed_file_of_any_round_is_an_error() {
             testbed.copy_new_files("relay", "others");
             fs::remove_file(testbed.get_path("others").join(file_name)).unwrap();
             for name in others.iter().rev().filter(|name| **name != "node") {
-                testbed.run_command(&format!(
-                    "setup keygen --dir {name} --exchange others --fingerprint {fingerprint}"
-                ));
+                run_key_generation(testbed.root.path(), name, "others", &fingerprint);
             }
             testbed.copy_new_files("others", "relay");
             console.process.0.try_wait().unwrap()

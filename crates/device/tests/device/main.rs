@@ -39,15 +39,23 @@ fn build_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
-/// Returns the standard output of a command that succeeds, or of a key generation that needs
-/// further files. Otherwise returns its standard error.
+/// Returns the standard output of a command that succeeds, or else its standard error.
 fn run_command(directory: &Path, arguments: &str) -> Result<String, String> {
     let output = build_command(directory, arguments).output().unwrap();
-    let needs_files = arguments.starts_with("setup keygen") && output.status.code() == Some(3);
-    match output.status.success() || needs_files {
+    match output.status.success() {
         true => Ok(String::from_utf8(output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
     }
+}
+
+/// Runs `setup keygen`, and requires status 0 if it has installed the manifest, and otherwise 3.
+fn run_key_generation(directory: &Path, name: &str, exchange: &str, fingerprint: &str) {
+    let arguments =
+        format!("setup keygen --dir {name} --exchange {exchange} --fingerprint {fingerprint}");
+    let output = build_command(directory, &arguments).output().unwrap();
+    let is_complete = directory.join(name).join("manifest.bin").exists();
+    let expected_status = if is_complete { 0 } else { 3 };
+    assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
 }
 
 #[test]
@@ -65,9 +73,7 @@ fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
     );
     let fingerprint = roster.split_whitespace().last().unwrap();
     for name in DEVICES.repeat(4) {
-        run(&format!(
-            "setup keygen --dir {name} --exchange public --fingerprint {fingerprint}"
-        ));
+        run_key_generation(root.path(), name, "public", fingerprint);
     }
     let address = run("wallet address --dir device0");
     assert!(run("setup verify --dir device1").contains(address.trim()));

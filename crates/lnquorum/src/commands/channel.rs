@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_channel::wire::ChannelId;
@@ -14,6 +14,9 @@ use lnquorum_protocol::check_expiry;
 use lnquorum_setup::get_unix_time_s;
 
 use super::node_control::{NodeDirectory, parse_hex};
+
+/// `channel close` waits at least this long for a starting node, whatever `--timeout-s` is.
+const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -140,13 +143,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 force,
                 timeout_s,
             } => {
-                close_channels(
-                    &node.connect().await?,
-                    channel_id,
-                    force,
-                    Duration::from_secs(timeout_s),
-                )
-                .await?;
+                let timeout = Duration::from_secs(timeout_s);
+                let client =
+                    tokio::time::timeout(timeout.max(MIN_CONNECT_TIMEOUT), node.connect()).await;
+                let client = (client.context("the node does not answer").flatten())
+                    .context("this run requested no close")?;
+                close_channels(&client, channel_id, force, timeout).await?;
             }
         }
         Ok(())

@@ -32,6 +32,8 @@ mod status;
 mod wallet;
 mod watchtower;
 
+pub use node_control::UnknownOutcome;
+
 use clap::CommandFactory;
 use lnquorum_device::commands::{approval, audit, completions, setup, voter};
 use lnquorum_device::process::{block_on, listen_for_shutdown, start_low_priority_pool};

@@ -11,6 +11,13 @@ use lnquorum_setup::{
     CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, ProposalFile, read_toml,
 };
 
+/// This run reached no node and did nothing, but an earlier run can still take effect.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "outcome unknown: this run sent nothing, but an earlier one may have; repeat the command, which pays nothing twice: {0}"
+)]
+pub struct UnknownOutcome(pub String);
+
 /// The directory of a running node.
 #[derive(clap::Args)]
 pub struct NodeDirectory {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use lnquorum_node::control::{ControlError, PayRequest, PaymentReceipt, Request};
 
-use super::node_control::{NodeDirectory, parse_hex};
+use super::node_control::{NodeDirectory, UnknownOutcome, parse_hex};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,13 +40,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     super::block_on(async {
         // An earlier run may have sent the payment, and only a node can tell.
-        let client = args.node.connect().await.map_err(|error| match error.downcast_ref() {
-            Some(ControlError::Unavailable(cause)) => ControlError::Pending(format!(
-                "this run sent nothing, but an earlier one may have; repeat the command, which pays nothing twice: {cause}"
-            ))
-            .into(),
-            _ => error,
-        })?;
+        let client = args
+            .node
+            .connect()
+            .await
+            .map_err(|error| match error.downcast_ref() {
+                Some(ControlError::Unavailable(cause)) => UnknownOutcome(cause.clone()).into(),
+                _ => error,
+            })?;
         let receipt: PaymentReceipt = client.call(Request::Pay(request)).await?;
         println!("{}", serde_json::to_string_pretty(&receipt)?);
         Ok(())

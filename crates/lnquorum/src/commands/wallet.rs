@@ -14,7 +14,7 @@ use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::Approval;
 use lnquorum_setup::{CoordinatorDirectory, Name};
 
-use super::node_control::NodeDirectory;
+use super::node_control::{NodeDirectory, UnknownOutcome};
 
 /// How long a node that accepts the connection may take to answer, before it counts as stopped.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,19 +81,14 @@ async fn withdraw_without_node(
         directory.config.listen = None;
     }
     // An earlier run may have broadcast the withdrawal, so these failures are not final.
-    let build_pending_error = |cause: String| {
-        ControlError::Pending(format!(
-            "the withdrawal's state is unknown; repeat the command, which pays nothing twice: {cause}"
-        ))
-    };
-    let client = (Client::connect(&directory).await)
-        .map_err(|error| build_pending_error(error.to_string()))?;
+    let client =
+        (Client::connect(&directory).await).map_err(|error| UnknownOutcome(error.to_string()))?;
     let follower = (follow_wallet(client.cluster(), &directory.config.ledger).await)
-        .map_err(|error| build_pending_error(error.to_string()))?;
+        .map_err(|error| UnknownOutcome(error.to_string()))?;
     // Any K voters include one of each update quorum.
     let voter_count = client.cluster().threshold().k().into();
     (client.list_records_from(voter_count).await)
-        .map_err(|error| build_pending_error(error.to_string()))?;
+        .map_err(|error| UnknownOutcome(error.to_string()))?;
     let now_s = client.get_time_s();
     let (onchain, _) = OnChain::start(
         Arc::new(client.clone()),

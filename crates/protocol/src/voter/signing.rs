@@ -108,6 +108,9 @@ impl Voter {
                     Ok::<_, Refusal>(prepared)
                 })?;
                 let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
+                self.signed_withdrawals
+                    .lock()
+                    .record_spend(&request.purpose);
                 self.sign_jobs(&prepared.jobs, plan, nonces)
             }
         }?;

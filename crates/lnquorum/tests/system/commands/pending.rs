@@ -87,3 +87,19 @@ async fn amendment_is_pending_once_one_voter_has_recorded_it() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn command_that_reaches_no_node_says_that_it_sent_nothing() {
+    let mut fixture = Fixture::start().await;
+    let directory = fixture.cluster.directory().to_owned();
+    let close = format!("channel close --dir . {} --timeout-s 1", fixture.outgoing);
+    fixture.cluster.pause(Process::Node).unwrap();
+    (run_command(&directory, &close).await).assert_status(1, "this run requested no close");
+    fixture.cluster.kill(Process::Node);
+    (run_command(&directory, &close).await).assert_status(1, "this run requested no close");
+    let (peer_id, hash) = (hex::encode(fixture.get_peer_id(1)), "11".repeat(32));
+    let pay = format!("pay --dir . --peer-id {peer_id} --payment-hash {hash} --amount-msat 1000");
+    let outcome = run_command(&directory, &pay).await;
+    let outcome = outcome.assert_status(PENDING_STATUS, "outcome unknown: this run sent nothing");
+    assert!(!outcome.stderr.contains("accepted"), "{}", outcome.stderr);
+}

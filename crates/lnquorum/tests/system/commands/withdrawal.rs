@@ -3,13 +3,13 @@
 use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::{CoordinatorDirectory, get_unix_time_s};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
 use crate::admin::{amend_settings, approve_act};
-use crate::node::fixture::Fixture;
+use crate::node::fixture::{Fixture, wait_until};
 
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
 const OUTPUT_SAT: u64 = 5_000;
@@ -26,6 +26,31 @@ impl Wallet {
         let directory = CoordinatorDirectory::load(fixture.cluster.directory()).unwrap();
         let cluster = Cluster::new(directory.manifest).unwrap();
         Self { fixture, cluster }
+    }
+
+    /// Waits until all voters have started, and that second has ended. The devices then know whether
+    /// they have signed any later proposal.
+    async fn wait_for_started_voters(&self) {
+        wait_until("seven ready voters", async || {
+            let health = self.fixture.control.get_info().await.ok()?.health;
+            let mut voters = health["voters"].as_array()?.iter();
+            voters
+                .all(|voter| voter["state"] == "ready" || voter["state"] == "slow")
+                .then_some(())
+        })
+        .await;
+        let started_at_s = get_unix_time_s();
+        wait_until("the next second", async || {
+            (get_unix_time_s() > started_at_s).then_some(())
+        })
+        .await;
+    }
+
+    async fn reject_broadcasts(&self, code: i64) {
+        let behavior = Behavior::default()
+            .with_error("submitpackage", code, "injected")
+            .with_error("sendrawtransaction", code, "injected");
+        self.fixture.ledger.set_behavior(&behavior).await.unwrap();
     }
 
     async fn deposit_outputs(&self, account: Account, output_count: usize, value_sat: u64) {
@@ -193,17 +218,15 @@ async fn broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rejected_withdrawal_is_pending_and_a_repetition_pays_it() {
+async fn withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction() {
     let wallet = Wallet::start().await;
+    wallet.wait_for_started_voters().await;
     (wallet.deposit_outputs(Account::FeeReserve, 2, 50_000)).await;
     wallet.approve_withdrawal("reserve", "--fee-reserve --amount-sat 70000");
     let ledger = &wallet.fixture.ledger;
-    for code in [-26, -32603] {
-        let behavior = Behavior::default()
-            .with_error("submitpackage", code, "injected")
-            .with_error("sendrawtransaction", code, "injected");
-        ledger.set_behavior(&behavior).await.unwrap();
-        (wallet.run_withdrawal("reserve").await).assert_status(PENDING_STATUS, "injected");
+    for (code, status) in [(-26, 1), (-32603, PENDING_STATUS), (-26, PENDING_STATUS)] {
+        wallet.reject_broadcasts(code).await;
+        (wallet.run_withdrawal("reserve").await).assert_status(status, "injected");
     }
     ledger.set_behavior(&Behavior::default()).await.unwrap();
     for _ in 0..2 {
@@ -252,6 +275,7 @@ async fn withdrawal_does_not_wait_for_a_paused_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist() {
     let wallet = Wallet::start().await;
+    wallet.wait_for_started_voters().await;
     let directory = wallet.fixture.cluster.directory();
     (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
     wallet.approve_withdrawal("amount", "--amount-sat 1000");
@@ -266,8 +290,7 @@ async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowli
         .stdout
         .find(&allowed.to_string()))
     .expect("the description has the address");
-    (wallet.run_withdrawal("amount").await)
-        .assert_status(PENDING_STATUS, "an address on the allowlist");
+    (wallet.run_withdrawal("amount").await).assert_status(1, "an address on the allowlist");
     wallet.fixture.ledger.mine_mempool().await.unwrap();
     assert_eq!(wallet.read_balances_sat().await[0], 0);
     amend_settings(directory, "removal", "withdrawal-addresses --any");
@@ -294,4 +317,47 @@ async fn outputs_of_both_accounts_are_listed_with_their_spends_in_the_mempool() 
         Vec::from_iter(table.stdout.split_whitespace().skip(4)).join(" "),
         format!("wallet 50000 spending {first} fee_reserve 60000 unspent {second}")
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_is_pending_unless_every_device_denies_an_earlier_signature() {
+    let mut wallet = Wallet::start().await;
+    wallet.wait_for_started_voters().await;
+    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
+    for file in ["signed", "unsigned"] {
+        wallet.approve_withdrawal(file, "--amount-sat 1000");
+    }
+    wallet.reject_broadcasts(-32603).await;
+    (wallet.run_withdrawal("signed").await).assert_status(PENDING_STATUS, "injected");
+    wallet.reject_broadcasts(-26).await;
+    wallet.fixture.cluster.kill(Process::Voter(4));
+    (wallet.run_withdrawal("unsigned").await).assert_status(PENDING_STATUS, "can still confirm");
+    wallet.fixture.cluster.start(Process::Voter(4)).unwrap();
+    for device in 0..4 {
+        (wallet.fixture.cluster.restart(Process::Voter(device))).unwrap();
+    }
+    wait_until("a signature of the restarted devices", async || {
+        wallet.wait_for_started_voters().await;
+        let outcome = wallet.run_withdrawal("signed").await;
+        let outcome = outcome.assert_status(PENDING_STATUS, "can still confirm");
+        outcome.stderr.contains("injected").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn console_shows_the_transfer_of_a_withdrawal_from_the_reserve() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::FeeReserve, 1, 100_000)).await;
+    wallet.approve_withdrawal("reserve", "--fee-reserve --amount-sat 70000");
+    let arguments = "approval show --dir device0 reserve";
+    let outcome = run_command(wallet.fixture.cluster.directory(), arguments).await;
+    let text = Vec::from_iter(outcome.stdout.split_whitespace()).join(" ");
+    for expected in [
+        "Withdraw from the fee reserve",
+        "transactions 2",
+        "transfer 75000 sat (0.00075000 BTC) go to the wallet first",
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
 }

@@ -1,0 +1,38 @@
+//! The withdrawals that a device has signed since its start.
+//!
+//! A signature has an honest signer, so none exists if all N devices deny theirs. A device signs no
+//! withdrawal before its `proposed_at_s`, so its memory is complete for those proposed after its start.
+
+use std::collections::BTreeSet;
+
+use crate::Act;
+use crate::spend::Purpose;
+
+#[derive(Default)]
+pub(super) struct SignedWithdrawals {
+    /// The Unix time of the latest report, which a voter needs after each start, suspend and clock jump.
+    started_at_s: u64,
+    /// Each entry takes the approval of K consoles.
+    lock_times: BTreeSet<u32>,
+}
+
+impl SignedWithdrawals {
+    pub fn record_start(&mut self, now_s: u64) {
+        self.started_at_s = self.started_at_s.max(now_s);
+    }
+
+    pub fn record_spend(&mut self, purpose: &Purpose) {
+        if let Purpose::Withdrawal(approval) | Purpose::WithdrawalPayout { approval, .. } = purpose
+            && let Act::Withdraw(withdrawal) = &approval.proposal.act
+        {
+            self.lock_times.insert(withdrawal.lock_time);
+        }
+    }
+
+    /// Returns `false` if that is uncertain, as it is while `now_s` shows a clock that is behind.
+    pub fn is_unsigned(&self, lock_time: u32, proposed_at_s: u64, now_s: u64) -> bool {
+        self.started_at_s < proposed_at_s
+            && proposed_at_s <= now_s
+            && !self.lock_times.contains(&lock_time)
+    }
+}

@@ -30,7 +30,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Channels count as settled when no HTLC has changed for this long.
 const QUIET_TIME: Duration = Duration::from_millis(300);
 /// The longest wait for channels that keep changing.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One load on prepared channels.
 pub struct Load<'a> {
@@ -212,20 +212,25 @@ pub async fn settle_channels(session: &mut Session) -> Result<(), BenchError> {
             return Ok(());
         }
         session.wait_for_zero(QUIET_TIME, |_| 1).await?;
-        let histories = &session.generator.get_history().channels;
-        channels = session.list_channels(|channel, state| {
-            let stored_count = histories[channel as usize].get_stored_secret_count();
-            let is_settled = (state.snapshot.as_ref()).is_some_and(|snapshot| {
-                snapshot.is_usable && snapshot.is_idle && snapshot.local_number == stored_count
-            });
-            state.is_open() && !is_settled
-        });
+        channels = list_unsettled_channels(session);
         if session.committed_htlc_count != committed_count {
             channels.clone_from(&all_channels);
         } else if channels.is_empty() || watchdog.has_expired(channels.len()) {
             return Ok(());
         }
     }
+}
+
+/// Lists the open channels whose snapshots are not usable, idle and acknowledged by the node.
+pub fn list_unsettled_channels(session: &Session) -> Vec<u32> {
+    let histories = &session.generator.get_history().channels;
+    session.list_channels(|channel, state| {
+        let stored_count = histories[channel as usize].get_stored_secret_count();
+        let is_settled = (state.snapshot.as_ref()).is_some_and(|snapshot| {
+            snapshot.is_usable && snapshot.is_idle && snapshot.local_number == stored_count
+        });
+        state.is_open() && !is_settled
+    })
 }
 
 /// Applies each transition at its time. Those after the load are applied at once when `healed`

@@ -4,6 +4,7 @@ mod catch_up;
 mod chain;
 mod evidence;
 mod faults;
+mod final_snapshots;
 mod jamming;
 mod limits;
 mod load;
@@ -270,6 +271,7 @@ pub async fn run_benchmark(
         // On-chain resolution may have settled HTLCs of open channels.
         settle_channels(&mut session).await?;
     }
+    final_snapshots::disconnect_settled_peers(&mut session).await?;
     let rotation = target
         .testbed
         .call(|testbed| Ok(testbed.rotation.take()))

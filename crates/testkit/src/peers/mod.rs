@@ -134,6 +134,15 @@ impl Peers {
         Self::start_shard(config, Shard::ALL, saved_channels)
     }
 
+    /// Returns a handle on scripted peers: the caller serves `commands` and sends `events`.
+    pub fn from_queues(commands: mpsc::Sender<Command>, events: mpsc::Receiver<Event>) -> Self {
+        Self {
+            commands,
+            events,
+            _tasks: JoinSet::new(),
+        }
+    }
+
     fn start_shard(
         config: PeersConfig,
         shard: Shard,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lnquorum_client::ClientError;
 use lnquorum_protocol::{
-    Act, ChargeSubject, CoordinatorSignature, Evidence, Limits, Operation, Request, Response,
-    Route, Settings, SignedStep, Source, Step, Update, Vote,
+    AMENDMENT_GRACE_PERIOD_S, Act, ChargeSubject, CoordinatorSignature, Evidence, Limits,
+    Operation, Request, Response, Route, Settings, SignedStep, Source, Step, Update, Vote,
 };
 use tokio::time::{sleep, timeout};
 
@@ -197,8 +197,8 @@ async fn restarted_voter_repeats_its_own_vote_but_trusts_no_reported_lock() {
 }
 
 /// Voters 0 and 1 are byzantine: they acknowledge the amendment, and also vote under version 0.
+/// `approval submit` succeeds at the end of the grace period.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "voter 4 voted under the limits of version 0")]
 async fn one_honest_voter_without_an_amendment_restores_no_older_limit() {
     let (cluster, _, channel) = start_with_channel(2).await;
     sleep(Duration::from_secs(1)).await;
@@ -209,7 +209,7 @@ async fn one_honest_voter_without_an_amendment_restores_no_older_limit() {
     }
     let approval = cluster.approve_act(Act::Amend(settings));
     for voter in [0, 1, 4, 5, 6] {
-        cluster.submit_approval_at(voter, &approval, NOW_S);
+        cluster.submit_approval_at(voter, &approval, NOW_S - AMENDMENT_GRACE_PERIOD_S);
     }
     votes.push(request_vote(&channel, 2, &step, &[]).await.unwrap());
     assert!(
@@ -222,4 +222,70 @@ async fn one_honest_voter_without_an_amendment_restores_no_older_limit() {
         vote.is_none(),
         "voter 4 voted under the limits of version 0"
     );
+}
+
+/// Returns a step of version 0 with the votes of voters 0 to 2. Version 1 is not recorded yet.
+async fn collect_earlier_votes(
+    cluster: &TestCluster,
+    channel: &TestChannel,
+) -> (Arc<SignedStep>, Settings, Vec<Vote>) {
+    sleep(Duration::from_secs(1)).await;
+    let (step, settings) = build_outdated_step(cluster, channel);
+    let mut votes = Vec::new();
+    for voter in 0..3 {
+        votes.push(request_vote(channel, voter, &step, &[]).await.unwrap());
+    }
+    (step, settings, votes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn grace_period_is_not_renewed_by_a_repetition_a_later_amendment_or_a_restart() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let (step, settings, votes) = collect_earlier_votes(&cluster, &channel).await;
+    let later = cluster.approve_act(Act::Amend(Settings {
+        version: 2,
+        ..settings.clone()
+    }));
+    let approval = cluster.approve_act(Act::Amend(settings));
+    let expired_s = NOW_S - AMENDMENT_GRACE_PERIOD_S;
+    cluster.submit_approval_at(3, &approval, expired_s + 1);
+    for (vote_count, is_accepted) in [(2, false), (3, true)] {
+        let vote = request_vote(&channel, 3, &step, &votes[..vote_count]).await;
+        assert_eq!(vote.is_some(), is_accepted, "{vote_count} earlier votes");
+    }
+    for voter in 4..7 {
+        cluster.submit_approval_at(voter, &approval, expired_s);
+    }
+    cluster.submit_approval_at(4, &approval, NOW_S);
+    cluster.submit_approval_at(5, &later, NOW_S);
+    cluster.crash_voter(6, true);
+    cluster.connect_node(&channel.client, 6);
+    sleep(Duration::from_secs(5)).await;
+    let is_started = matches!(
+        channel.client.request(6, Request::GetStatus).await,
+        Ok(Response::Status(status)) if status.reporters.is_none()
+    );
+    assert!(is_started);
+    for voter in 4..7 {
+        let vote = request_vote(&channel, voter, &step, &votes).await;
+        assert!(vote.is_none(), "voter {voter}");
+    }
+}
+
+/// An open limit: the step may be certified with two hidden votes, so it cannot be withdrawn. Its
+/// messages are also those of `one_honest_voter_without_an_amendment_restores_no_older_limit`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the step with K votes blocks its slot: Refused")]
+async fn outdated_step_with_k_votes_blocks_no_slot_after_the_grace_period() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let (_, settings, _) = collect_earlier_votes(&cluster, &channel).await;
+    channel.client.shut_down().await;
+    let approval = cluster.approve_act(Act::Amend(settings));
+    for voter in 0..7 {
+        cluster.submit_approval_at(voter, &approval, NOW_S - AMENDMENT_GRACE_PERIOD_S);
+    }
+    let client = cluster.start_node(&Arc::default()).await;
+    client.resume_slot(channel.slot).await.ok();
+    let resumed = client.resume_slot(channel.slot).await;
+    resumed.expect("the step with K votes blocks its slot");
 }

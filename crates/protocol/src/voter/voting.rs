@@ -291,13 +291,15 @@ impl Voter {
         // Under the version that the step names, a hostile node would keep every limit that was tightened.
         self.with_validation_context(context, |validation_context| {
             let result = transition.check_links(validation_context);
-            if result.is_ok()
-                || !(self.has_checked_step(step) || self.includes_honest_vote(step, earlier_votes))
-            {
+            let version = step.header.settings_version;
+            let has_timely_votes = || {
+                let is_timely = (self.records.lock()).is_in_grace_period(version, context.now_s);
+                is_timely && self.includes_honest_vote(step, earlier_votes)
+            };
+            if result.is_ok() || !(self.has_checked_step(step) || has_timely_votes()) {
                 return result;
             }
             // An honest voter has checked the step under its current version, and the slot can take no other.
-            let version = step.header.settings_version;
             let settings = self.records.lock().administration.get_settings(version)?;
             transition.check_links(&ValidationContext {
                 settings: &settings,

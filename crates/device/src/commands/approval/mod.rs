@@ -161,5 +161,13 @@ async fn submit_proposal(target: &FileArgs) -> anyhow::Result<()> {
             Err(error) => println!("{name:<9} {error}"),
         }
     }
-    Ok(submission.check_recorded()?)
+    submission.check_recorded()?;
+    if let Some(period) = submission.get_grace_period() {
+        eprintln!(
+            "A voter lacks the amendment. Waiting {} s, until the others refuse every new step under the previous limits.",
+            period.as_secs()
+        );
+        tokio::time::sleep(period).await;
+    }
+    Ok(())
 }

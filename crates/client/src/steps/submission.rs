@@ -108,6 +108,9 @@ impl Client {
                 Box::pin(driver.run_ownership_step()).await?;
                 return Err(ClientError::Superseded);
             }
+            if driver.proposer.allows_any_step(driver.get_step_count()) {
+                Box::pin(driver.avoid_decision(&request.operations)).await?;
+            }
             let step = driver.run_step_with(request, peer_check).await?;
             client.record_step(step.state.slot, &step.effects, submitted_at.elapsed());
             Ok(step)

@@ -9,7 +9,7 @@ use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::{
-    ChargeSubject, Evidence, Missing, Operation, Refusal, Route, Rule, Source, Update,
+    ChargeSubject, Evidence, Missing, Operation, Refusal, Request, Route, Rule, Source, Update,
 };
 
 use crate::channel::TestChannel;
@@ -134,9 +134,8 @@ async fn refused_fail_back_is_withdrawn_each_time() {
     }
 }
 
-/// An open bug: a slot's first step in a process has a decision before any voter checks it.
+/// A slot's first step in a process gets a decision before any voter checks it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the decided step blocks its slot: Refused")]
 async fn refused_fail_back_with_a_decision_is_withdrawn() {
     let cluster = TestCluster::new(2);
     let (mut channel, ledger) = start_with_route(&cluster).await;
@@ -151,5 +150,44 @@ async fn refused_fail_back_with_a_decision_is_withdrawn() {
     channel.client.resume_slot(channel.slot).await.unwrap();
     submit_refused_fail_back(&cluster, &channel).await;
     let resumed = channel.client.resume_slot(channel.slot).await;
+    resumed.expect("the decided step blocks its slot");
+    let resumed = channel.client.take_ownership(channel.slot).await.unwrap();
+    assert_eq!(resumed.state.list_routes().count(), 1);
+    channel.revoke_local().await.unwrap();
+}
+
+/// An open bug: an earlier process's step passes its check, and turns invalid as it gets its decision.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the decided step blocks its slot: Refused")]
+async fn resumed_fail_back_that_turns_invalid_after_its_check_is_withdrawn() {
+    let cluster = TestCluster::new(2);
+    let (channel, ledger) = start_with_route(&cluster).await;
+    let cancellation = vec![Operation::CancelTicket(TICKET)];
+    channel.submit(cancellation, None).await.unwrap();
+    // Every voter gets the certificate. The clock is simulated.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    (2..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    let fail_back = remove_route(&channel, Evidence::Certified);
+    (tokio::time::timeout(Duration::from_millis(100), fail_back).await).unwrap_err();
+    channel.client.shut_down().await;
+
+    confirm_preimage(&cluster, &channel);
+    let spends = std::mem::take(&mut *cluster.ledger.spends.lock());
+    for voter in 0..7 {
+        let (voters_ledger, spends) = (cluster.ledger.clone(), spends.clone());
+        cluster.lock_host(voter).drops_requests = false;
+        cluster.set_hook(voter, move |request, response| {
+            if matches!(request, Request::AcceptStep(_)) {
+                voters_ledger.spends.lock().clone_from(&spends);
+            }
+            Some(response)
+        });
+    }
+    let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
+    options.ledger = ledger;
+    let client = cluster.start_client(options).await;
+    wait_until(|| client.is_available()).await;
+    client.resume_slot(channel.slot).await.ok();
+    let resumed = client.resume_slot(channel.slot).await;
     resumed.expect("the decided step blocks its slot");
 }

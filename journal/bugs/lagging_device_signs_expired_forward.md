@@ -9,4 +9,4 @@
 **Fix.** Voters also refuse to offer a forward more than 4 blocks after its expiry. A watchtower closes the outgoing channel for that route by then, so a split vote closes no further channel.
 A voter without a ledger view skips the check, or stale voters would block the channel. The attack now needs K honest voters that lag or are stale.
 
-**Tests.** `incoming_htlc_that_has_timed_out_in_a_burst_of_blocks_backs_no_forward`. The searches for `tip_age` and `no_route_deadline` also remove this check, which stops their attacks too, and `release_by_the_ledger_admits_no_further_forward_on_a_lagging_device` lets all voters lag during its offers.
+**Tests.** `incoming_htlc_that_has_timed_out_in_a_burst_of_blocks_backs_no_forward`. The searches for `tip_age` and `no_route_deadline` put every honest voter's view back during the offer, because this check stops their attacks too, and `release_by_the_ledger_admits_no_further_forward_on_a_lagging_device` lets all voters lag during its offers.

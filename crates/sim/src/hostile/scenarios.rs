@@ -27,6 +27,7 @@ impl Adversary {
         self.simulation.set_feerate(1);
         self.closes_at_expiry = true;
         self.is_scripted = true;
+        let first_height = self.simulation.ledger.get_height();
         match scenario {
             Scenario::PolicyViolations => drop(self.break_policy_rules()),
             Scenario::ForwardFromClosedChannel => {
@@ -43,14 +44,14 @@ impl Adversary {
                 self.add_incoming(INCOMING_SLOT).ok();
                 self.postpone_forward().ok();
                 self.pass_deadlines().await?;
-                self.try_action(Self::resume_postponed_steps, OUTGOING_SLOT);
+                self.resume_steps_at_height(first_height, OUTGOING_SLOT);
             }
             Scenario::ForwardOnOldTip => {
                 self.add_incoming(INCOMING_SLOT).ok();
                 self.toggle_ledger_view_of(self.simulation.plan.get_last_device());
                 self.pass_deadlines().await?;
                 self.postpone_forward().ok();
-                self.try_action(Self::resume_postponed_steps, OUTGOING_SLOT);
+                self.resume_steps_at_height(first_height, OUTGOING_SLOT);
             }
             Scenario::PinnedOlderCommitment => {
                 self.pin_older_commitment().ok();

@@ -37,9 +37,27 @@ impl Adversary {
             simulation.count_event("faults/stalled ledger views");
             heights.insert(voter, simulation.ledger.get_height());
         }
-        simulation.get_machine(voter).host.ledger = Arc::new(VoterView {
-            ledger: simulation.ledger.clone(),
-            stalled_height: heights.get(&voter).copied(),
+        self.install_ledger_view(voter, heights.get(&voter).copied());
+    }
+
+    /// Resumes the postponed steps while every honest voter's view is at `height`, as when their
+    /// bitcoinds reindex. No voter then refuses a forward as expired, so other rules must stop it.
+    pub(super) fn resume_steps_at_height(&mut self, height: u32, slot: Slot) {
+        let voters = self.shuffle_honest_voters();
+        let lagging = voters.iter().map(|&voter| (voter, height)).collect();
+        let previous = std::mem::replace(&mut self.links.borrow_mut().stalled_heights, lagging);
+        (voters.iter()).for_each(|&voter| self.install_ledger_view(voter, Some(height)));
+        self.try_action(Self::resume_postponed_steps, slot);
+        for voter in voters {
+            self.install_ledger_view(voter, previous.get(&voter).copied());
+        }
+        self.links.borrow_mut().stalled_heights = previous;
+    }
+
+    fn install_ledger_view(&self, voter: VoterIndex, stalled_height: Option<u32>) {
+        self.simulation.get_machine(voter).host.ledger = Arc::new(VoterView {
+            ledger: self.simulation.ledger.clone(),
+            stalled_height,
             on_lookup: &|| {},
         });
     }

@@ -95,14 +95,14 @@ fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
     );
 }
 
-/// Each row is a mutation with any others that it needs, the seeds that are searched, and the
+/// Each row is a mutation, the seeds that are searched, and the
 /// violation that they must report.
 macro_rules! define_searches {
-    ($($mutation:ident $(+ $other:ident)*: $search_test:ident, $expected_message:literal;)*) => {
+    ($($mutation:ident: $search_test:ident, $expected_message:literal;)*) => {
         $(#[test]
         #[ignore = "builds a patched copy of the source"]
         fn $mutation() {
-            assert_found($search_test, concat!(stringify!($mutation) $(, ",", stringify!($other))*), $expected_message);
+            assert_found($search_test, stringify!($mutation), $expected_message);
         })*
     };
 }
@@ -151,8 +151,8 @@ define_searches! {
 
 // Losses that take blocks, fees, a lagging view or concurrent requests.
 define_searches! {
-    no_route_deadline + expired_forward: HOSTILE_SEEDS, "the worst-case total";
-    tip_age + expired_forward: HOSTILE_SEEDS, "the worst-case total";
+    no_route_deadline: HOSTILE_SEEDS, "the worst-case total";
+    tip_age: HOSTILE_SEEDS, "the worst-case total";
     node_pays_fees: HOSTILE_SEEDS, "an excessive fee";
     no_older_anchor: HOSTILE_SEEDS, "the worst-case total";
     unbounded_fee_inputs: HOSTILE_SEEDS, "the worst-case total";

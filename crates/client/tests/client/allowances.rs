@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use lnquorum_client::{Client, MemoryLog, StepLog, StepRequest};
 use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, Response,
-    count_encoded_bytes,
+    Allowance, AllowanceUpdate, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, PaymentRecord,
+    Response, Route, count_encoded_bytes,
 };
 use tokio::time::sleep;
 
@@ -71,6 +71,41 @@ fn count_received_bytes(cluster: &TestCluster, voter: u8) -> Arc<AtomicUsize> {
 async fn wait_for_table(cluster: &TestCluster, client: &Client, voter: u8) {
     let sequence = client.get_state(PAYMENT_SLOT).unwrap().sequence;
     wait_until(|| cluster.get_sequence(voter, PAYMENT_SLOT) == Some(sequence)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_voter_receives_the_missed_steps_and_not_the_payment_records() {
+    const RECORD_COUNT: u64 = 4000;
+    let (cluster, _, TestChannel { client, .. }) = start_with_channel(2).await;
+    let build_record = |ticket: u64| PaymentRecord {
+        payment_hash: lnquorum_crypto::hash_tagged("test", &ticket),
+        route: Route {
+            slot: 1,
+            ticket,
+            amount_msat: 1,
+            cltv_expiry: HEIGHT,
+        },
+        is_approved: true,
+        preimage: None,
+    };
+    let records = (0..RECORD_COUNT).map(build_record).collect();
+    let request = StepRequest {
+        slot: PAYMENT_SLOT,
+        operations: vec![Operation::AddPaymentRecords(records)],
+        note: Vec::new(),
+        peer_nonce: None,
+    };
+    let state = client.submit(request).await.unwrap().state;
+    assert!(state.get_checkpoint_interval() > 100);
+    make_small_steps(&client, 1).await;
+    sleep(Duration::from_secs(2)).await;
+    drop(client.connect_voter(4));
+    make_small_steps(&client, 10).await;
+    let byte_count = count_received_bytes(&cluster, 4);
+    cluster.connect_node(&client, 4);
+    wait_for_table(&cluster, &client, 4).await;
+    let byte_count = byte_count.load(Ordering::Relaxed);
+    assert!(byte_count < count_encoded_bytes(&state) / 2, "{byte_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,7 +13,10 @@ use lnquorum_crypto::PointId;
 use lnquorum_node::control::{AccountKind, EntryKind, HistoryEntry};
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Cluster, Operation, PointEvidence, PointProposal, Sharing, StoredRecord};
+use lnquorum_protocol::{
+    Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response, Sharing,
+    StoredRecord,
+};
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, VoterDirectory};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store, Watermark};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
@@ -334,6 +337,19 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
         let unset = format!("fees unset --channel-id {}", fixture.outgoing);
         fixture.run_command(&unset).await.unwrap();
         assert_required_fee(&fixture, FEE_MSAT).await;
+        // Only the node's history has the payment in this format.
+        let client = fixture.connect_watchtower().await;
+        wait_until("the voters' record of the stored payment", async || {
+            let response = client.request(0, Request::GetRecord(PAYMENT_SLOT)).await;
+            let Ok(Response::Record(record)) = response else {
+                return None;
+            };
+            let mut records = record.certified.as_ref()?.state.payments.records.iter();
+            (records
+                .any(|paid| paid.payment_hash == expected.payment_hash && paid.preimage.is_some()))
+            .then_some(())
+        })
+        .await;
     }
 }
 

@@ -34,6 +34,12 @@ flushed the log before it stopped the tasks that sign. A node without the statem
 | Accepting every commitment that is pending at an upgrade | A hostile node could certify an unchecked payment and wait for the upgrade. |
 | A step without effect that raises `settings_version` | It repairs one check of many. |
 
+## The remaining case
+
+With K-1 statements and nothing else, a voter cannot tell a lost signer from K-1 liars who vouch for an unchecked commitment. So to survive K-1 lost signers, 2K-1 voters must have evidence
+before `commitment_signed` leaves. They get it from the node, which is another round, or from their own sign checks. The second adds no round, but each offer would need 2K-1 voters that pass
+those checks instead of K devices, witnesses included, so one stale view beside K-1 failures would stop forwards. It was not built.
+
 ## Cost
 
 Each commitment with new HTLCs adds one request and one small record for each voter, and a second record for each signer. The request shares the

@@ -47,7 +47,10 @@ impl Plan {
         let needs_takeover = certified.get_takeover_version() < Some(table_slots.move_version);
         let needs_confirmation = !needs_takeover
             && (certified.has_unconfirmed_entries() || !certified.accepts_entries());
-        let checked_operation = if needs_takeover {
+        let checked_operation = if needs_takeover && !certified.accepts_entries() {
+            // The table was left unconfirmed, and needs that confirmation before it can inherit.
+            (!exceeds_reserve).then(|| self.build_confirmation(total_msat, validation_context))
+        } else if needs_takeover {
             (self.prepare_takeover(&certified, table_slots, validation_context))
                 .filter(|_| !exceeds_reserve)
         } else if needs_confirmation && !exceeds_reserve {

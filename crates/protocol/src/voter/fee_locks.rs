@@ -99,8 +99,20 @@ impl Voter {
             if step.operations.iter().any(Operation::requires_checks) {
                 let slot = validation_context.settings.limits.allowance_slot;
                 Rule::FeeReserve.require_equal("allowance_slot", step.header.slot, slot)?;
+                // A table that was left before its confirmation accepts no entry until it has one. That
+                // counts for the earlier takeover, so it ends no share of a later table.
+                let confirms_earlier_takeover =
+                    matches!(
+                        step.operations[..],
+                        [Operation::ConfirmAllowances { .. }]
+                            | [
+                                Operation::ConfirmAllowances { .. },
+                                Operation::AttachChecks(_)
+                            ]
+                    ) && !validation_context.get_allowance_table().accepts_entries();
                 Rule::FeeReserve.require(
-                    table.get_takeover_version() >= Some(table_slots.move_version),
+                    confirms_earlier_takeover
+                        || table.get_takeover_version() >= Some(table_slots.move_version),
                     format_args!(
                         "a takeover from settings version {} on",
                         table_slots.move_version

@@ -332,9 +332,7 @@ fn receive_htlc(cluster: &InProcessCluster, node: &mut Coordinator) {
     (open_channel(cluster, node, ALLOWANCE.slot).receive_updates(node, vec![addition])).unwrap();
 }
 
-/// An open bug: the table accepts no entry before a confirmation, which needs a new takeover.
 #[test]
-#[should_panic(expected = "ConfirmAllowances after TakeOverAllowances")]
 fn table_that_was_left_unconfirmed_takes_over_after_a_move_back() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
@@ -346,7 +344,16 @@ fn table_that_was_left_unconfirmed_takes_over_after_a_move_back() {
         amend_settings(&cluster, node, |settings| {
             settings.limits.allowance_slot = slot
         });
+        if slot == PAYMENT_SLOT {
+            node.confirm_allowances().unwrap();
+        }
         grant_allowance(node, ALLOWANCE).unwrap();
+        // The earlier takeover backs no new entry.
+        let confirmation = node.build_confirmation();
+        assert_refused(
+            node.submit_checked_operation(confirmation),
+            "a takeover from",
+        );
         node.submit_checked_operation(Operation::TakeOverAllowances)
             .unwrap();
         node.confirm_allowances().unwrap();

@@ -34,13 +34,4 @@ A funded channel on a retired slot must be force closed. A manifest with retired
 
 `regressions/cases/rotation/first_update_blocks_rotation.py` and `opening_blocks_rotation.py`; the tests of openings and reservations in `scripted::rotation`.
 
-## Open
-
-A hostile node makes a channel ready without a funding, and leaves a ballot or a step that cannot finish.
-`step_on_a_ready_channel_without_funding_does_not_block_a_rotation` is expected to fail. Nothing was built, and these were considered:
-
-| Option | Objection |
-|---|---|
-| Retire the slot. | The step can revoke the commitment that the next roster would sign. |
-| Treat it as resolved. | The node can withhold a funding that we have signed, and broadcast it afterward. Only the peer could then close. |
-| Voters refuse `Ready` before the funding confirms. | It leaves existing slots, and makes every opening wait for an update quorum's bitcoinds. It is the best next attempt. |
+[unfunded_channel_blocks_rotation.md](unfunded_channel_blocks_rotation.md) continues with channels that are ready.

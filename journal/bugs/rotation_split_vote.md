@@ -21,8 +21,16 @@ It signs only one manifest, and restores a deleted `node.drain`, because an abor
 **Tests.** `rotation::split_votes`, and `rotation_votes` in the model: with K-1 faults and four asynchronous rounds, the others decide by round 8.
 A liar that also controls when files arrive can add rounds for as long as it does; no deterministic protocol prevents that.
 
-## Open
+## Below 3K-2 voters
 
-Below 3K-2 voters, agreement despite K-1 liars is impossible, and an abort needs an update quorum. Without witnesses one failed voter can so leave the others sealed:
-`permanent_failure_of_one_voter_leaves_no_voter_sealed_without_witnesses` is expected to fail. A recovery still closes.
-Not tried: there, sealed voters could vote on closes if the next roster revoked nothing before every voter had reported to every other.
+An abort needed an update quorum, so without witnesses one failed voter left the others sealed. The two quorums must only add up to M+K, so they are now as equal as possible:
+four and four at 3-of-5. A voter then signs its `.commit` only after the decision, which keeps the manifest's proof at a close quorum.
+
+**Cost.** There, one more round of files, and a commit no longer completes with two voters failed after their signatures. Clusters with the default witnesses are unchanged.
+
+**Tests.** `four_sealed_devices_abort_and_replace_the_fifth_without_witnesses`, `three_commits_complete_no_manifest_without_witnesses`, and `permanent_failure_of_one_voter_leaves_no_voter_sealed_without_witnesses` in the model.
+
+**No rule for deciding survives more.** To decide despite F silent voters, any M-F must suffice, and each outcome must be reachable. Two such sets share M-2F voters. If those are at most K-1, they can all lie,
+and show one set a commit and the other an abort; each then erases the keys that the other needs. So F is at most (M-K)/2, which the quorums reach: 1 at 3-of-5, and 0 at 2-of-3.
+`permanent_failure_of_two_voters_leaves_no_voter_sealed_without_witnesses` is expected to fail. A recovery still closes.
+Not tried: sealed voters could vote on closes if the next roster revoked nothing before every voter had reported to every other.

@@ -10,6 +10,4 @@
 A table's step has no outputs, and any K signers include an honest continuing voter, whose seal shows that it never used the hidden state.
 Keeping the voters locked on the step was rejected: its attached checks and approvals are of the old roster, so the next one could not finish it.
 
-**Limit,** by reading: if only a standby's log has the void certificate, that standby's table differs from the voters' until they have a later state.
-
 **Tests.** `device_that_is_lost_during_a_table_step_is_replaced_without_witnesses`, `hidden_table_step_neither_blocks_a_rotation_nor_counts_after_it`.

@@ -214,6 +214,14 @@ impl Config {
         (2 * self.threshold - 1).min(self.roles.len() - self.threshold + 1)
     }
 
+    fn get_commit_quorum(&self) -> usize {
+        (2 * self.threshold - 1).min((self.roles.len() + self.threshold) / 2)
+    }
+
+    fn get_abort_quorum(&self) -> usize {
+        self.roles.len() + self.threshold - self.get_commit_quorum()
+    }
+
     fn is_mutated(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
     }
@@ -269,7 +277,7 @@ impl Config {
     /// once a voter has switched, a quorum must remain that has not aborted.
     fn count_spare_commits(&self, state: &State) -> Option<usize> {
         let quorum =
-            self.get_close_quorum() - usize::from(self.is_mutated(Mutation::SmallCommitQuorum));
+            self.get_commit_quorum() - usize::from(self.is_mutated(Mutation::SmallCommitQuorum));
         (state.count_voters(|voter| !voter.has_aborted || voter.is_byzantine(NEW)))
             .checked_sub(quorum)
     }
@@ -338,7 +346,7 @@ impl Config {
                 voter.has_aborted = true;
             }
             Action::Resume => {
-                let quorum = self.get_update_quorum()
+                let quorum = self.get_abort_quorum()
                     - usize::from(self.is_mutated(Mutation::SmallAbortQuorum));
                 let count =
                     state.count_voters(|other| other.has_aborted || other.is_byzantine(NEW));

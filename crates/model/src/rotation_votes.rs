@@ -109,14 +109,12 @@ impl State {
 /// In each method, `extra_count` is the number of Byzantine votes that count.
 impl Config {
     fn get_quorum(&self, round: usize, outcome: Outcome) -> usize {
-        let (majority, honest_count) = (
-            2 * self.threshold - 1,
-            self.voter_count - self.threshold + 1,
-        );
+        let total_count = self.voter_count + self.threshold;
+        let commit_quorum = (2 * self.threshold - 1).min(total_count / 2);
         match outcome {
             _ if round == 0 => self.voter_count,
-            Outcome::Abort => majority.max(honest_count),
-            Outcome::Commit => majority.min(honest_count),
+            Outcome::Abort => total_count - commit_quorum,
+            Outcome::Commit => commit_quorum,
         }
     }
 

@@ -21,6 +21,11 @@ pub struct Quorums {
     /// Whether a step may hold a commitment and revoke the one before. A close can then need
     /// Byzantine agreement, which takes 3K-2 voters.
     pub allows_merged_steps: bool,
+    /// Votes that commit a rotation. Below 3K-2 voters, this and `rotation_abort` are as equal as
+    /// possible, because a decision needs the larger one to respond.
+    pub rotation_commit: usize,
+    /// Votes that abort a rotation. They share an honest voter with those that commit it.
+    pub rotation_abort: usize,
 }
 
 /// More witnesses were requested than the threshold allows.
@@ -50,7 +55,10 @@ impl Quorums {
         let voter_count = usize::from(threshold.n()) + witness_count;
         let honest_majority = 2 * signer_count - 1;
         let all_but_faulty = voter_count - signer_count + 1;
+        let rotation_commit = honest_majority.min((voter_count + signer_count) / 2);
         Ok(Self {
+            rotation_commit,
+            rotation_abort: voter_count + signer_count - rotation_commit,
             update: honest_majority.max(all_but_faulty),
             close: honest_majority.min(all_but_faulty),
             close_votes: all_but_faulty,
@@ -85,6 +93,9 @@ mod tests {
                 assert!(quorums.close + k - 1 <= voter_count);
                 assert!((quorums.close..=quorums.update).contains(&quorums.close_votes));
                 assert_eq!(quorums.allows_merged_steps, voter_count >= 3 * k - 2);
+                let (commit, abort) = (quorums.rotation_commit, quorums.rotation_abort);
+                assert_eq!(commit + abort, voter_count + k);
+                assert!(quorums.close <= commit && commit <= abort && abort <= quorums.update);
                 if witness_count == max_witness_count {
                     assert!(quorums.update + k - 1 <= voter_count);
                 }

@@ -14,8 +14,9 @@ use lnquorum_crypto::{
 };
 
 use crate::{
-    Cluster, CommitmentPoint, Epoch, Limits, Manifest, PAYMENT_SLOT, Phase, Sharing, Slot,
-    SlotState, StepHeader, VoterIndex,
+    BallotCommit, Certificate, CloseAuthority, CloseCertificate, Cluster, CommitmentPoint, Epoch,
+    Limits, LocalCommitment, Manifest, PAYMENT_SLOT, Phase, Sharing, Slot, SlotState, StepHeader,
+    VoterIndex,
 };
 
 /// Replaces the number of earlier rosters if the retired slots precede them. A [`Lineage`] without
@@ -23,9 +24,11 @@ use crate::{
 const RETIRED_SLOTS_TAG: [u8; 4] = *b"retd";
 /// The same for the step limits, which follow the retired slots.
 const STEP_LIMITS_TAG: [u8; 4] = *b"stpl";
+/// The same for the close limits, which follow the step limits.
+const CLOSE_LIMITS_TAG: [u8; 4] = *b"clsl";
 
 /// What a manifest inherits from those before it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Lineage {
     /// The id under the first manifest.
     pub cluster_id: Digest,
@@ -33,11 +36,22 @@ pub struct Lineage {
     pub earlier_voters: Vec<Vec<PublicIdentity>>,
     /// The secrets that existed at the last rotation.
     pub carried: Arc<CarriedSecrets>,
-    /// The slots that take no further step, because an earlier roster may have certified one in their opening.
+    /// The slots that take no further step, because an earlier roster may have certified one before their funding.
     pub retired_slots: BTreeSet<Slot>,
     /// The sealed step count of each table with an unfinished step, by the index in `earlier_voters` and
     /// the slot. That roster's certificate of a later step is void.
     pub step_limits: BTreeMap<(u32, Slot), u64>,
+    /// The retired channels that were ready without a funding. They have no carried point.
+    pub close_limits: BTreeMap<Slot, CloseLimit>,
+}
+
+/// The commitments of a retired channel that no hidden vote of an earlier roster conflicts with.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum CloseLimit {
+    /// The newest certified one, and any later. Only a merged step could have revoked it.
+    MinNumber(u64),
+    /// The one with this certificate, because the seals have a merged step or a ballot.
+    Certificate(Arc<CloseCertificate>),
 }
 
 /// What the seals pass to the next roster.
@@ -49,6 +63,8 @@ pub struct CarryPlan {
     pub retired_slots: BTreeSet<Slot>,
     /// See [`Lineage::step_limits`].
     pub step_limits: BTreeMap<(u32, Slot), u64>,
+    /// See [`Lineage::close_limits`].
+    pub close_limits: BTreeMap<Slot, CloseLimit>,
 }
 
 /// One voter's last statement under the old roster.
@@ -78,7 +94,7 @@ pub struct SlotSeal {
 }
 
 /// How far the channel of a slot has progressed, according to one voter.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum SlotStage {
     /// The channel may have updates.
     #[default]
@@ -92,6 +108,33 @@ pub enum SlotStage {
         /// The number of certified steps.
         step_count: u64,
     },
+    /// The voter has unfinished votes or a close, and its ledger has never had the funding output.
+    /// So no device has signed an HTLC that depends on the channel.
+    Unfunded(Box<UnfundedSeal>),
+}
+
+/// What a voter states about a channel in [`SlotStage::Unfunded`].
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct UnfundedSeal {
+    /// Whether [`SlotStage::Unopened`] applies too.
+    pub is_unopened: bool,
+    /// The number of our newest certified commitment.
+    pub newest_number: Option<u64>,
+    /// The voter signs no commitment below this number.
+    pub revoked_count: u64,
+    /// Whether a pending step or the proposal is a merged step.
+    pub has_merged_step: bool,
+    /// The certificates under which the device has signed.
+    pub close_certificates: Vec<Arc<CloseCertificate>>,
+}
+
+impl SlotSeal {
+    fn get_unfunded(&self) -> Option<&UnfundedSeal> {
+        match &self.stage {
+            SlotStage::Unfunded(unfunded) => Some(unfunded),
+            _ => None,
+        }
+    }
 }
 
 /// Why the records of the voters allow no rotation now.
@@ -132,6 +175,9 @@ impl BorshSerialize for Lineage {
         if !self.step_limits.is_empty() {
             (STEP_LIMITS_TAG, &self.step_limits).serialize(writer)?;
         }
+        if !self.close_limits.is_empty() {
+            (CLOSE_LIMITS_TAG, &self.close_limits).serialize(writer)?;
+        }
         (&self.earlier_voters, &self.carried).serialize(writer)
     }
 }
@@ -147,6 +193,10 @@ impl BorshDeserialize for Lineage {
         if count_bytes == STEP_LIMITS_TAG {
             (step_limits, count_bytes) = BorshDeserialize::deserialize_reader(reader)?;
         }
+        let mut close_limits = BTreeMap::new();
+        if count_bytes == CLOSE_LIMITS_TAG {
+            (close_limits, count_bytes) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         let (earlier_voters, carried) =
             BorshDeserialize::deserialize_reader(&mut count_bytes.as_slice().chain(reader))?;
         Ok(Self {
@@ -155,6 +205,7 @@ impl BorshDeserialize for Lineage {
             carried,
             retired_slots,
             step_limits,
+            close_limits,
         })
     }
 }
@@ -236,14 +287,51 @@ impl Cluster {
         }
     }
 
-    /// Tells whether an earlier roster has revoked commitment `number` of `slot`. A state's last
+    /// Tells whether an earlier roster may have revoked `commitment`. A state's last
     /// point is the one after its lowest unrevoked commitment. A resolved channel has no carried
     /// point, so each of its commitments counts as revoked.
-    pub(crate) fn is_revoked_before_rotation(&self, slot: Slot, number: u64) -> bool {
+    pub(crate) fn is_revoked_before_rotation(&self, commitment: &LocalCommitment) -> bool {
+        let (slot, number) = (commitment.slot, commitment.content.number);
+        match self.find_close_limit(slot) {
+            Some(CloseLimit::MinNumber(min_number)) => return number < *min_number,
+            Some(CloseLimit::Certificate(certificate)) => {
+                return certificate.commitment.compute_id() != commitment.compute_id();
+            }
+            None => {}
+        }
         (self.manifest().get_carried_secrets())
             .and_then(|carried| carried.find_last_number(slot))
             .is_some_and(|last_number| number < last_number.saturating_sub(1))
             || self.is_resolved_before_rotation(slot)
+    }
+
+    /// Returns the entry of `slot` in [`Lineage::close_limits`].
+    pub fn find_close_limit(&self, slot: Slot) -> Option<&CloseLimit> {
+        self.manifest().lineage.as_ref()?.close_limits.get(&slot)
+    }
+
+    /// Tells whether a rotation has voided `certificate`, which was valid before.
+    pub fn is_void_certificate(&self, certificate: &Certificate) -> bool {
+        let StepHeader { slot, sequence, .. } = certificate.header;
+        (self.manifest().lineage.as_ref()).is_some_and(|lineage| {
+            sequence == 0 && !self.is_carried_slot(slot)
+                || (lineage.step_limits.keys()).any(|(_, table_slot)| *table_slot == slot)
+        }) && certificate.verify(self).is_err()
+    }
+
+    /// Tells whether the current voters have certified a close of `slot` with `certificate`.
+    fn has_certified_close(&self, slot: Slot, certificate: &CloseCertificate) -> bool {
+        let commitment = certificate.commitment.compute_id();
+        let (digest, votes) = match certificate.authority {
+            CloseAuthority::Votes(ref votes) => (self.hash_statement(&commitment), votes),
+            CloseAuthority::Ballot { ballot, ref votes } => {
+                let commit = BallotCommit { ballot, commitment };
+                (self.hash_statement(&commit), votes)
+            }
+            CloseAuthority::Recovery => return false,
+        };
+        commitment.slot == slot
+            && (self.verify_quorum(&digest, votes, self.quorums().update)).is_ok()
     }
 
     /// Tells whether `slot` had a certified state at the last rotation.
@@ -273,6 +361,7 @@ impl Cluster {
     /// Tells whether a rotation has carried the keys of `slot` without a point, as for a resolved channel.
     pub fn is_resolved_before_rotation(&self, slot: Slot) -> bool {
         self.is_carried_slot(slot)
+            && self.find_close_limit(slot).is_none()
             && (self.manifest().get_carried_secrets())
                 .is_some_and(|carried| carried.find_last_number(slot).is_none())
     }
@@ -301,8 +390,11 @@ impl Cluster {
         let mut plan = CarryPlan::default();
         (plan.step_limits).extend(lineage.iter().flat_map(|lineage| &lineage.step_limits));
         (plan.retired_slots).extend(lineage.iter().flat_map(|lineage| &lineage.retired_slots));
+        plan.close_limits =
+            (lineage.as_ref()).map_or_else(BTreeMap::new, |lineage| lineage.close_limits.clone());
         let is_resolved = |slot| self.is_resolved_before_rotation(slot);
-        limits.check_seals(seals, is_resolved, &mut plan)?;
+        let is_certified = |slot, certificate: &_| self.has_certified_close(slot, certificate);
+        limits.check_seals(seals, is_resolved, is_certified, &mut plan)?;
         plan.targets.push(CarryTarget {
             id: SecretId::Wallet,
             point: self.manifest().wallet_key.public_key(),
@@ -325,11 +417,13 @@ struct VoteLimits {
 }
 
 impl VoteLimits {
-    /// Adds each slot of `seals` to `plan`. `was_resolved` tells whether an earlier rotation found a slot resolved.
+    /// Adds each slot of `seals` to `plan`. `was_resolved` tells whether an earlier rotation found a slot resolved,
+    /// and `is_certified` verifies a close certificate.
     fn check_seals(
         &self,
         seals: &[(VoterIndex, &Seal)],
         was_resolved: impl Fn(Slot) -> bool,
+        is_certified: impl Fn(Slot, &CloseCertificate) -> bool,
         plan: &mut CarryPlan,
     ) -> Result<(), SealError> {
         if let Some((first, second)) = find_difference(seals, |seal| &seal.settings_digest) {
@@ -349,9 +443,15 @@ impl VoteLimits {
                 continue;
             };
             let resolving = list_voters(seals, |seal| seal.stage == SlotStage::Resolved);
-            if was_resolved(slot) || resolving.len() >= self.signer_count {
-                // Claims need only the keys, and nobody has the secret of a wrong point.
-                let is_key = |target: &&CarryTarget| matches!(target.id, SecretId::Slot(..));
+            let is_key = |target: &&CarryTarget| matches!(target.id, SecretId::Slot(..));
+            if resolving.len() >= self.signer_count {
+                plan.close_limits.remove(&slot);
+            }
+            if was_resolved(slot)
+                || resolving.len() >= self.signer_count
+                || plan.close_limits.contains_key(&slot)
+            {
+                // Claims and closes need only the keys, and nobody has the secret of a wrong point.
                 plan.targets.extend(targets.iter().filter(is_key).cloned());
                 continue;
             }
@@ -366,7 +466,14 @@ impl VoteLimits {
                     _ if plan.retired_slots.contains(&slot) || self.can_retire_slot(seals) => {
                         plan.retired_slots.insert(slot);
                     }
-                    _ => return Err(error),
+                    _ => {
+                        let limit =
+                            self.choose_close_limit(seals, |close| is_certified(slot, close));
+                        plan.close_limits.insert(slot, limit.ok_or(error)?);
+                        plan.retired_slots.insert(slot);
+                        plan.targets.extend(targets.iter().filter(is_key).cloned());
+                        continue;
+                    }
                 }
             }
             plan.targets.extend_from_slice(targets);
@@ -380,7 +487,34 @@ impl VoteLimits {
     fn can_retire_slot(&self, seals: &[(VoterIndex, &SlotSeal)]) -> bool {
         let voters = list_voters(seals, |seal| seal.has_pending_step || seal.is_in_ballot);
         (voters.len() >= self.signer_count || !self.can_finish_steps)
-            && (seals.iter()).all(|(_, seal)| seal.stage == SlotStage::Unopened)
+            && (seals.iter()).all(|(_, seal)| {
+                seal.stage == SlotStage::Unopened
+                    || (seal.get_unfunded()).is_some_and(|unfunded| unfunded.is_unopened)
+            })
+    }
+
+    /// Returns the commitments that the next roster can sign, if every seal shows the channel as unfunded.
+    /// The node can still broadcast a funding that it has withheld, so every voter must accept one.
+    fn choose_close_limit(
+        &self,
+        seals: &[(VoterIndex, &SlotSeal)],
+        is_certified: impl Fn(&CloseCertificate) -> bool,
+    ) -> Option<CloseLimit> {
+        let stated: Vec<_> =
+            (seals.iter().map(|(_, seal)| seal.get_unfunded())).collect::<Option<_>>()?;
+        let newest_number = stated[0].newest_number?;
+        if (stated.iter()).any(|other| other.newest_number != Some(newest_number)) {
+            return None;
+        }
+        let ballot_count = list_voters(seals, |seal| seal.is_in_ballot).len();
+        let merged_count = stated.iter().filter(|own| own.has_merged_step).count();
+        if ballot_count.max(merged_count) < self.step_vote_count {
+            return Some(CloseLimit::MinNumber(newest_number));
+        }
+        let min_number = stated.iter().map(|own| own.revoked_count).max()?;
+        (stated.iter().flat_map(|own| &own.close_certificates))
+            .find(|close| close.commitment.content.number >= min_number && is_certified(close))
+            .map(|close| CloseLimit::Certificate(close.clone()))
     }
 
     fn check_slot(&self, slot: Slot, seals: &[(VoterIndex, &SlotSeal)]) -> Result<(), SealError> {
@@ -446,7 +580,7 @@ mod tests {
             seal
         }));
         let seals = Vec::from_iter((0..).zip(&seals));
-        LIMITS.check_seals(&seals, |_| false, &mut CarryPlan::default())
+        LIMITS.check_seals(&seals, |_| false, |_, _| false, &mut CarryPlan::default())
     }
 
     #[test]
@@ -527,6 +661,8 @@ mod tests {
         for (is_retired, has_limit) in [(true, false), (false, true), (true, true)] {
             lineage.retired_slots = is_retired.then_some(9).into_iter().collect();
             lineage.step_limits = has_limit.then_some(((0, 3), 5)).into_iter().collect();
+            let close_limit = is_retired.then_some((9, CloseLimit::MinNumber(2)));
+            lineage.close_limits = close_limit.into_iter().collect();
             let bytes = borsh::to_vec(&lineage).unwrap();
             assert_eq!(borsh::from_slice::<Lineage>(&bytes).unwrap(), lineage);
         }

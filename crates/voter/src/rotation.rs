@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{Seal, SealError, StoredRecord, Voter};
+use lnquorum_protocol::{Seal, SealError, Slot, StoredRecord, Voter};
 use lnquorum_setup::rotation::{
     DRAIN_FILE, Handover, PauseRequest, abort_rotation, confirm_installation,
     find_decided_manifest, install_rotation,
@@ -13,7 +13,7 @@ use lnquorum_setup::{
     DATA_DIRECTORY, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError,
     VoterDirectory,
 };
-use lnquorum_storage::{Batch, StorageError, Store, is_locked};
+use lnquorum_storage::{Batch, StorageError, Store, Table, is_locked};
 
 use crate::VoterError;
 use crate::erasure::{erase_if_requested, is_erasure_requested, request_erasure};
@@ -25,6 +25,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const ERASURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const UNFUNDED_SLOTS_TABLE: Table = Table(1);
+const UNFUNDED_SLOTS_KEY: &[u8] = b"slots";
 
 /// A voter in a rotation. If it runs, it is paused from its seal until this value is dropped, so
 /// that it cannot vote between its seal and its signature.
@@ -192,10 +194,29 @@ impl StoppedVoter {
     }
 }
 
+/// Stores `slots` for the seal, which is built without a ledger view. A voter passes the result of
+/// [`Voter::list_unfunded_slots`] when it stops, and none when it starts.
+pub(crate) fn save_unfunded_slots(store: &Store, slots: &[Slot]) -> Result<(), VoterError> {
+    let mut batch = Batch::default();
+    match slots {
+        [] => batch.delete(UNFUNDED_SLOTS_TABLE, UNFUNDED_SLOTS_KEY),
+        _ => {
+            let value = Vec::from_iter(slots.iter().flat_map(|slot| slot.to_le_bytes()));
+            batch.put(UNFUNDED_SLOTS_TABLE, UNFUNDED_SLOTS_KEY, value)
+        }
+    }
+    Ok(store.commit(batch)?)
+}
+
 /// Refuses a history with gaps. The node's drain checks that too, but the node may be hostile.
 fn build_seal(voter: &Voter, store: &Store) -> Result<Seal, VoterError> {
     let convert_error = |error: SealError| SetupError::Rotation(error.to_string());
-    let seal = (voter.build_seal(&store.list_deleted_histories())).map_err(convert_error)?;
+    let mut seal = (voter.build_seal(&store.list_deleted_histories())).map_err(convert_error)?;
+    store.scan(UNFUNDED_SLOTS_TABLE, |_, value| {
+        let slots = Vec::from_iter(value.as_chunks().0.iter().copied().map(Slot::from_le_bytes));
+        voter.mark_unfunded_slots(&mut seal, &slots);
+        Ok::<_, VoterError>(())
+    })?;
     // As at a start, the heads of the loaded states reveal the gaps.
     store.commit(build_batch(voter.take_writes()))?;
     store.flush_history()?;

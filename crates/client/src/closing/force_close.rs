@@ -11,7 +11,7 @@ use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    CloseAuthority, CloseCertificate, CloseRequest, ClosingVersion, InvalidRequest,
+    CloseAuthority, CloseCertificate, CloseLimit, CloseRequest, ClosingVersion, InvalidRequest,
     LocalCommitment, Refusal, Request, Response, SigningTarget, Slot, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
@@ -48,8 +48,11 @@ impl Client {
             return Err(ClientError::ResolvedSlot(slot));
         }
         // A replaced process may have decided on a stale state, such as an HTLC that is settled.
-        let (record, ()) = try_join(self.read_record(slot), self.confirm_epoch()).await?;
+        let (mut record, ()) = try_join(self.read_record(slot), self.confirm_epoch()).await?;
         self.renew_older_close_request(slot);
+        if let Some(CloseLimit::Certificate(certificate)) = self.cluster().find_close_limit(slot) {
+            record.close_certificates = vec![certificate.clone()];
+        }
         for certificate in record.close_certificates {
             match timeout(STORED_CERTIFICATE_TIMEOUT, self.sign_close(certificate)).await {
                 Ok(Ok(close)) => {

@@ -395,6 +395,11 @@ impl Client {
     fn load_record(&self, record: Record) {
         let slots = &self.shared.slots;
         match record {
+            // The log of a standby, which no rotation drains, can have the only copy of a certificate.
+            Record::CheckpointV1 { certified, .. }
+            | Record::CheckpointV2 { certified, .. }
+            | Record::CheckpointV3 { certified, .. }
+                if self.cluster().is_void_certificate(&certified.certificate) => {}
             Record::CheckpointV1 { certified, .. } | Record::CheckpointV2 { certified, .. } => {
                 slots.insert_state(certified);
             }

@@ -42,7 +42,8 @@ impl FileName {
                 [
                     author,
                     attempt,
-                    "seal" | "records" | "points" | "corrections" | "signature" | "commit" | "vote",
+                    "seal" | "records" | "points" | "corrections" | "signature" | "commit" | "vote"
+                    | "refusal",
                 ] => is_name(author) && is_attempt(attempt),
                 _ => false,
             };

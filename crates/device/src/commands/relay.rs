@@ -38,9 +38,14 @@ impl RelayOption {
         let mut client = RelayClient::new(address, exchange_directory, max_bytes)?;
         block_on(async {
             synchronize_with_retries(&mut client, address).await?;
-            tokio::select! {
-                result = tokio::task::spawn_blocking(command) => result??,
-                result = synchronize_until_error(&mut client, address) => result?,
+            let result = tokio::select! {
+                result = tokio::task::spawn_blocking(command) => result?,
+                result = synchronize_until_error(&mut client, address) => return result,
+            };
+            if result.is_err() {
+                // The others can need the last vote or the refusal of a command that has failed.
+                client.synchronize_files().await.ok();
+                return result;
             }
             synchronize_with_retries(&mut client, address)
                 .await

@@ -18,7 +18,10 @@ use super::setup::{print_manifest, print_roster};
 use crate::output::MissingFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A paused voter can punish no breach, so it waits only this long for all files together.
+/// A file that exists can also change, as while it is being copied.
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
+/// A paused voter can punish no breach, and a paused node serves no peer. So each waits only this long
+/// for all files together.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The steps of a rotation on a voter's host.
@@ -92,7 +95,7 @@ pub fn run(step: Step) -> anyhow::Result<()> {
 }
 
 /// Runs `step` on the local exchange directory, and ignores `--relay`.
-pub fn run_step(step: Step) -> anyhow::Result<()> {
+fn run_step(step: Step) -> anyhow::Result<()> {
     match step {
         Step::Init(Directories { dir, exchange, .. }) => {
             let path = create_next_identity(&dir, &exchange)?;
@@ -141,16 +144,7 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
         Step::Join {
             rounds,
             fingerprint,
-        } => {
-            let Directories { dir, exchange, .. } = &rounds.directories;
-            // Before the wait, because a passphrase prompt after it would lengthen the pause.
-            let keys = KeyFile::load(dir)?;
-            publish_address(dir, keys.name, exchange)?;
-            let path = exchange.join(MANIFEST_FILE);
-            let list_missing = || Vec::from_iter((!path.exists()).then(|| MANIFEST_FILE.into()));
-            rounds.run_until_blocked(|| Ok((list_missing(), None)))?;
-            print_manifest(&keys.join_cluster(dir, &path, fingerprint)?)?;
-        }
+        } => rounds.join_next_roster(fingerprint, false, || Ok(()))?,
         Step::Abort(rounds) => {
             let mut voter = rounds.open_voter()?;
             rounds.run_until_blocked(|| Ok((voter.abort_rotation()?, Some(PAUSE_TIMEOUT))))?;
@@ -171,6 +165,32 @@ impl Directories {
 }
 
 impl Rounds {
+    /// Waits for the manifest with `fingerprint`, and installs it on a coordinator. The wait ends with
+    /// an error of `check_attempt` or, if the coordinator `is_paused`, after five minutes.
+    pub fn join_next_roster(
+        &self,
+        fingerprint: Fingerprint,
+        is_paused: bool,
+        check_attempt: impl Fn() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Directories { dir, exchange, .. } = &self.directories;
+        // Before the wait, because a passphrase prompt after it would lengthen the pause.
+        let keys = KeyFile::load(dir)?;
+        publish_address(dir, keys.name, exchange)?;
+        let path = exchange.join(MANIFEST_FILE);
+        self.run_until_blocked(|| {
+            if path.exists() {
+                return Ok(Default::default());
+            }
+            check_attempt()?;
+            Ok((
+                vec![MANIFEST_FILE.into()],
+                is_paused.then_some(PAUSE_TIMEOUT),
+            ))
+        })?;
+        print_manifest(&keys.join_cluster(dir, &path, fingerprint)?)
+    }
+
     fn open_voter(&self) -> anyhow::Result<StoppedVoter> {
         let Directories { dir, exchange, .. } = &self.directories;
         Ok(StoppedVoter::open(dir, exchange)?)
@@ -183,20 +203,24 @@ impl Rounds {
         mut advance: impl FnMut() -> anyhow::Result<(Vec<String>, Option<Duration>)>,
     ) -> anyhow::Result<()> {
         let is_present = |file_name: &str| self.directories.exchange.join(file_name).exists();
-        let mut paused_duration = Duration::ZERO;
+        let (mut paused_duration, mut reported_files) = (Duration::ZERO, Vec::new());
         loop {
             let had_manifest = is_present(MANIFEST_FILE);
             let (missing_files, timeout) = advance()?;
             if missing_files.is_empty() {
                 return Ok(());
             }
-            println!("Waiting for {}.", missing_files.join(", "));
+            if missing_files != reported_files {
+                println!("Waiting for {}.", missing_files.join(", "));
+                reported_files.clone_from(&missing_files);
+            }
             if !self.wait && !self.directories.relay.is_set() {
                 return Err(MissingFiles::NotCopied.into());
             }
             let started_at = Instant::now();
             while !missing_files.iter().any(|file_name| is_present(file_name))
                 && is_present(MANIFEST_FILE) == had_manifest
+                && started_at.elapsed() < REREAD_INTERVAL
             {
                 if let Some(timeout) = timeout
                     && paused_duration + started_at.elapsed() >= timeout

@@ -11,7 +11,9 @@ use lnquorum_crypto::VoterSet;
 use lnquorum_device::commands::rotation::{self, Directories, Rounds};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::{Cluster, Epoch};
-use lnquorum_setup::rotation::{DrainRequest, FencedMarker, publish_address, publish_drain};
+use lnquorum_setup::rotation::{
+    DrainRequest, FencedMarker, format_refusal_file_name, publish_address, publish_drain,
+};
 use lnquorum_setup::{
     CoordinatorDirectory, Fingerprint, MANIFEST_FILE, Name, RosterFile, SetupError,
 };
@@ -82,6 +84,7 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
     let is_decided = || args.wait && manifest_path.exists();
     // A running node that fails to drain itself stops, and this command then drains its log.
     let submit_request = || DrainRequest::submit(dir, replaced, timeout / 2);
+    let was_running = Client::is_log_open(&directory);
     let pause = (args.wait && !is_decided())
         .then(submit_request)
         .transpose()?;
@@ -125,9 +128,16 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         directories: args.directories,
         wait: true,
     };
-    rotation::run_step(rotation::Step::Join {
-        rounds,
-        fingerprint,
+    // A refused attempt ends this command, so that the node resumes.
+    rounds.join_next_roster(fingerprint, was_running, || {
+        for (&name, epoch) in voter_names.iter().flat_map(|name| Some(name).zip(epoch)) {
+            let file_name = format_refusal_file_name(name, epoch);
+            anyhow::ensure!(
+                !rounds.directories.exchange.join(file_name).exists(),
+                "`rotation switch` has failed on {name}, and its error names the next action"
+            );
+        }
+        Ok(())
     })
 }
 

@@ -30,6 +30,25 @@ fn one_decision_always_and_no_split_despite_faulty_voters() {
     }
 }
 
+#[test]
+fn three_of_nine_has_one_decision_and_no_split_without_faults() {
+    let config = Config {
+        voter_count: 9,
+        ..THREE_OF_FIVE
+    };
+    check_exhaustively(config, config);
+}
+
+#[test]
+fn four_of_ten_has_one_decision_and_no_split_without_faults() {
+    let config = Config {
+        threshold: 4,
+        voter_count: 10,
+        ..THREE_OF_FIVE
+    };
+    check_exhaustively(config, config);
+}
+
 /// With Byzantine voters, the model requires no liveness of these clusters.
 #[test]
 fn small_cluster_has_one_decision_always_and_no_split_among_working_voters() {
@@ -47,11 +66,28 @@ fn small_cluster_has_one_decision_always_and_no_split_among_working_voters() {
 }
 
 #[test]
-#[should_panic(expected = "once no voter can act, a quorum has committed or aborted")]
 fn permanent_failure_of_one_voter_leaves_no_voter_sealed_without_witnesses() {
+    for (threshold, voter_count) in [(3, 5), (3, 6), (4, 7)] {
+        for byzantine_count in [0, 1] {
+            let config = Config {
+                threshold,
+                voter_count,
+                byzantine_count,
+                max_failure_count: 1 - byzantine_count,
+                mutation: None,
+            };
+            check_exhaustively(config, config);
+        }
+    }
+}
+
+/// Two sets of three voters can share only a Byzantine one, so neither can decide.
+#[test]
+#[should_panic(expected = "once no voter can act, a quorum has committed or aborted")]
+fn permanent_failure_of_two_voters_leaves_no_voter_sealed_without_witnesses() {
     let config = Config {
         voter_count: 5,
-        max_failure_count: 1,
+        max_failure_count: 2,
         ..THREE_OF_FIVE
     };
     check_exhaustively(config, config);

@@ -25,6 +25,14 @@ impl Draft<'_> {
         updates: &[LocalUpdate],
         dropped_htlc_ids: &[u64],
     ) -> Result<(), Violation> {
+        // Without a commitment to close with, an unfinished step with HTLCs would stop every rotation.
+        Rule::CommitmentOrder.require(
+            number == 0
+                || self.parent.get_next_local_number() > 0
+                || self.rules != RuleSet::Current,
+            "our commitment 0 in an earlier step",
+            format_args!("peer commitment {number}"),
+        )?;
         let channel = get_channel(&mut self.state)?;
         check_number(channel, number, channel.history.count, updates.len())?;
         if !updates.is_empty() {

@@ -60,7 +60,10 @@ impl Voter {
             certificate.commitment.slot,
             certificate.commitment.content.number,
         );
-        if self.cluster.is_revoked_before_rotation(slot, number) {
+        if self
+            .cluster
+            .is_revoked_before_rotation(&certificate.commitment)
+        {
             return Err(self
                 .get_certified(slot)
                 .map_or(Missing::State(slot).into(), Refusal::Superseded));

@@ -6,7 +6,10 @@ use super::Voter;
 use super::administration::Role;
 use super::records::RecordKey;
 use super::slot_record::VoterSlot;
-use crate::{Operation, Refusal, Request, Seal, SealError, Slot, SlotSeal, SlotStage};
+use crate::ledger::LedgerView;
+use crate::{
+    Operation, Refusal, Request, Seal, SealError, Slot, SlotSeal, SlotStage, UnfundedSeal,
+};
 
 impl Voter {
     /// Summarizes the records of a voter that serves no request and has archived no state.
@@ -67,6 +70,55 @@ impl Voter {
         Ok(seal)
     }
 
+    /// Lists the channels with unfinished votes or a close whose funding output `ledger` has never had.
+    pub fn list_unfunded_slots(&self, ledger: &dyn LedgerView) -> Vec<Slot> {
+        if ledger.get_height().is_none() {
+            return Vec::new();
+        }
+        let is_unfunded = |record: &VoterSlot| {
+            let (certified, votes) = (record.certified.as_ref(), &record.votes);
+            let channel = certified.and_then(|certified| certified.state.channel.as_ref());
+            (votes.sign_watermark.is_some()
+                || votes.get_ballots().is_some()
+                || iter_pending_operations(record).next().is_some())
+                && channel.is_some_and(|channel| {
+                    let outpoint = &channel.parameters().funding_outpoint;
+                    let expected = channel.setup.context.build_funding_output();
+                    ledger.is_history_known(outpoint)
+                        && (ledger.get_unspent_output(outpoint))
+                            .is_none_or(|found| found.output != expected)
+                        && !ledger.is_known_spent(outpoint)
+                })
+        };
+        let records = self.records.lock();
+        let unfunded = (records.slots.iter()).filter(|(_, record)| is_unfunded(record));
+        unfunded.map(|(slot, _)| *slot).collect()
+    }
+
+    /// Adds the result of [`Self::list_unfunded_slots`] to that of [`Self::build_seal`].
+    pub fn mark_unfunded_slots(&self, seal: &mut Seal, unfunded_slots: &[Slot]) {
+        let records = self.records.lock();
+        for slot in unfunded_slots {
+            if let Some((record, seal)) = records.slots.get(slot).zip(seal.slots.get_mut(slot))
+                && let Some(certified) = &record.certified
+                && matches!(seal.stage, SlotStage::Active | SlotStage::Unopened)
+            {
+                // Only a merged step revokes a commitment that no certified step has replaced.
+                let next_number = certified.state.get_next_local_number();
+                let has_merged_step = iter_pending_operations(record).any(|operation| {
+                    matches!(operation, Operation::RevokeLocal { number, .. } if number.saturating_add(1) >= next_number)
+                });
+                seal.stage = SlotStage::Unfunded(Box::new(UnfundedSeal {
+                    is_unopened: seal.stage == SlotStage::Unopened,
+                    newest_number: next_number.checked_sub(1),
+                    revoked_count: record.votes.revoked_count,
+                    has_merged_step,
+                    close_certificates: record.votes.close_certificates.clone(),
+                }));
+            }
+        }
+    }
+
     /// Tells whether no funds would depend on a hidden certificate of a step in `record`.
     ///
     /// K devices with a hidden commitment 0 can sign its funding. Only without witnesses do they include an
@@ -75,19 +127,25 @@ impl Voter {
         let has_witnesses = self.cluster.voters().len() > self.cluster.threshold().n().into();
         let holds_commitment = (record.certified.as_ref())
             .is_some_and(|certified| certified.state.get_next_local_number() > 0);
-        (holds_commitment || !has_witnesses)
-            && iter_pending_operations(record).all(|operation| {
-                matches!(
-                    operation,
-                    Operation::Open(_)
-                        | Operation::SignRemote { number: 0, .. }
-                        | Operation::HoldLocal { number: 0, .. }
-                        | Operation::Ready { .. }
-                        | Operation::RaiseTicketFloor(_)
-                        | Operation::BeginShutdown
-                        | Operation::AttachChecks(_)
-                )
-            })
+        if !holds_commitment {
+            // No close could end this step, and only a later commitment of the peer has an HTLC.
+            return !has_witnesses
+                && !iter_pending_operations(record).any(|operation| {
+                    matches!(operation, Operation::SignRemote { number: 1.., .. })
+                });
+        }
+        iter_pending_operations(record).all(|operation| {
+            matches!(
+                operation,
+                Operation::Open(_)
+                    | Operation::SignRemote { number: 0, .. }
+                    | Operation::HoldLocal { number: 0, .. }
+                    | Operation::Ready { .. }
+                    | Operation::RaiseTicketFloor(_)
+                    | Operation::BeginShutdown
+                    | Operation::AttachChecks(_)
+            )
+        })
     }
 
     /// Tells whether `slot` has a pending step or a proposal that may have a certificate. A step with

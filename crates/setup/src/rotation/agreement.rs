@@ -1,7 +1,7 @@
 //! The rounds of votes in which the voters agree on the next roster or the current one.
 //!
-//! A voter votes once a round. A close quorum of commits or an update quorum of aborts in one round is a
-//! certificate, and those quorums share an honest voter. Odd rounds decide only a commit, and even ones only
+//! A voter votes once a round. A quorum of commits or of aborts in one round is a
+//! certificate, and those two quorums share an honest voter. Odd rounds decide only a commit, and even ones only
 //! an abort. A vote needs a certificate of its outcome from the last round that could decide the other one, so
 //! none can follow a decision against it. The signatures on the manifest are the certificate of round 0.
 //!
@@ -32,7 +32,7 @@ pub(super) enum Outcome {
     Commit,
 }
 
-/// The only manifest that a voter signs.
+/// The only manifest that a voter signs. A replacement can sign another one until it votes.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct SignedAttempt {
     /// The epoch of the drain.
@@ -145,11 +145,14 @@ impl<'a> Agreement<'a> {
     /// follows a decision, or is one in round 1.
     pub fn allows_commit(&self) -> bool {
         let first_outcome = self.own_votes.first().map(|vote| vote.outcome);
+        let first_outcome =
+            first_outcome.filter(|_| self.quorums.close >= self.quorums.rotation_commit);
         self.find_decision().or(first_outcome) == Some(Outcome::Commit)
     }
 
     /// Casts every vote that the files allow. In round 1 it votes only for `requested`. Returns the
-    /// missing files, which are none once this voter needs to cast no further vote.
+    /// missing files, which are none once this voter needs to cast no further vote, or only lacks a
+    /// signature on the manifest.
     pub fn exchange_votes(&mut self, requested: Outcome) -> Result<Vec<String>, SetupError> {
         self.publish_votes()?;
         // An unsealed voter that has voted signs no manifest, so no commit is ever justified.
@@ -164,10 +167,16 @@ impl<'a> Agreement<'a> {
             let round = self.get_next_round();
             for earlier_round in 1..round {
                 let vote_count = self.read_round(earlier_round, &mut missing_files)?;
-                is_round_due = vote_count >= self.quorums.close;
+                is_round_due = vote_count >= self.quorums.rotation_commit;
             }
             let mut next_files = Vec::new();
             self.read_round(round, &mut next_files)?;
+            // The others can decide in any later round without this voter.
+            let mut later_round = round + 1;
+            while self.has_vote_files(later_round)? && self.find_decision().is_none() {
+                self.read_round(later_round, &mut Vec::new())?;
+                later_round += 1;
+            }
             if let Some(subject) = self.find_decisive_subject() {
                 let mut published = self.own_votes.iter().flat_map(|vote| &vote.certificate);
                 if !published.any(|(subject, _)| is_decisive(*subject)) {
@@ -188,7 +197,7 @@ impl<'a> Agreement<'a> {
                 _ if is_round_due || missing_files.is_empty() => missing_files.extend(next_files),
                 _ => {}
             }
-            if missing_files.is_empty() {
+            if missing_files.is_empty() && round > 1 {
                 let reason = "too many .vote files are invalid; copy each from its voter again";
                 return Err(SetupError::from_invalid_file(
                     self.exchange_directory,
@@ -197,6 +206,15 @@ impl<'a> Agreement<'a> {
             }
             return Ok(missing_files);
         }
+    }
+
+    fn has_vote_files(&self, round: u32) -> Result<bool, SetupError> {
+        for voter in self.plan.list_voters().iter() {
+            if is_present(&(self.exchange_directory).join(self.format_file_name(voter, round)))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn get_next_round(&self) -> u32 {
@@ -247,8 +265,8 @@ impl<'a> Agreement<'a> {
     fn add_certificate(&mut self, subject: Subject, signatures: Votes) {
         let quorum = match subject {
             (0, _) => self.plan.list_voters().len(),
-            (_, Outcome::Abort) => self.quorums.update,
-            (_, Outcome::Commit) => self.quorums.close,
+            (_, Outcome::Abort) => self.quorums.rotation_abort,
+            (_, Outcome::Commit) => self.quorums.rotation_commit,
         };
         if !self.certificates.contains_key(&subject)
             && signatures.len() >= quorum

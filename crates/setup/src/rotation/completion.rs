@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use super::agreement::{Agreement, Outcome};
+use super::inheritance::erase_inherited_records;
 use super::plan::Plan;
 use super::{ROTATION_DIRECTORY, get_rotation_path, is_present, is_rotating};
 use crate::erasure::{erase_temporary_files, overwrite_file};
@@ -56,12 +57,17 @@ pub fn install_rotation(directory: &Path, manifest: &ManifestFile) -> Result<(),
 }
 
 /// Ends the rotation of the voter of `directory`, whose store the caller has locked, and erases its
-/// new keys. A voter that has signed the manifest waits until an update quorum has decided to abort.
+/// new keys. A voter that has signed the manifest waits until a quorum has decided to abort.
 /// Returns the missing files, which are none once it is done.
 pub fn abort_rotation(
     directory: &Path,
     exchange_directory: &Path,
 ) -> Result<Vec<String>, SetupError> {
+    if confirm_installation(directory, exchange_directory)?.is_some() {
+        let reason = "this voter has installed it, so finish `rotation switch`, `rotation drain` \
+            and `rotation join` on every host";
+        return Err(SetupError::Rotation(reason.into()));
+    }
     // A replacement without a key file has crashed after the rename below.
     if let Some(plan) = Plan::find(directory)?
         && (!plan.is_replacement() || is_present(&directory.join(KEY_FILE))?)
@@ -71,6 +77,7 @@ pub fn abort_rotation(
             return Ok(missing_files);
         }
         if plan.is_replacement() {
+            erase_inherited_records(directory)?;
             let path = directory.join(KEY_FILE);
             let result = fs::rename(&path, get_rotation_path(directory, KEY_FILE));
             result.map_err(SetupError::from_io(&path))?;

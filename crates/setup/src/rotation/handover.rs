@@ -28,9 +28,9 @@ use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::inheritance::{EncryptedRecords, hash_records, save_inherited_records};
 use super::plan::Plan;
 use super::votes::{Commit, Votes, hash_commit};
-use super::{ATTEMPT_FILE, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
+use super::{ATTEMPT_FILE, RECORDS_FILE, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
 use crate::file::Record;
-use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError, VoterDirectory};
+use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Name, Progress, SetupError, VoterDirectory};
 
 /// The file of [`publish_drain`], in the exchange directory.
 pub const DRAIN_FILE: &str = "node.drain";
@@ -38,6 +38,7 @@ const DRAIN_ADVICE: &str = "stop the commands, delete node.drain on every host a
     and repeat `rotation switch` and `rotation drain`";
 const ABORT_ADVICE: &str = "stop the commands, and run `rotation abort` on every voter";
 const CLOSE_ADVICE: &str = "force close that channel, and rotate once it is resolved";
+const UNFUNDED_ADVICE: &str = ", or at once if its funding has not confirmed";
 
 /// One voter's part in the rounds. It can be interrupted and resumed at any point.
 pub struct Handover {
@@ -75,6 +76,11 @@ struct OldSeal {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Signed<T>(T, Signature);
 
+/// States that a voter cannot seal, or has refused the seals. It has no signature, because whoever
+/// can forge it can also withhold a seal.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct AttemptRefusal;
+
 /// Why a round ends early.
 enum Interruption {
     MissingFiles(Vec<String>),
@@ -90,16 +96,35 @@ pub fn publish_drain(exchange_directory: &Path, epoch: Epoch) -> Result<PathBuf,
     Ok(path)
 }
 
+/// Returns the name of the file with which voter `name` refuses the attempt after the drain of `epoch`.
+pub fn format_refusal_file_name(name: Name, epoch: Epoch) -> String {
+    format!("{name}.{}.{}", epoch.number, AttemptRefusal::KIND)
+}
+
 fn load_active_plan(directory: &Path) -> Result<Plan, SetupError> {
     let reason = "none is in progress on this voter; `rotation keygen` comes first";
     Plan::find(directory)?.ok_or_else(|| SetupError::Rotation(reason.into()))
 }
 
+/// Returns the signed attempt, if this voter may sign no other. The voters that continue sign only one
+/// manifest, so no second one gets every signature, whatever a replacement signs.
+fn find_binding_attempt(
+    plan: &Plan,
+    directory: &Path,
+) -> Result<Option<SignedAttempt>, SetupError> {
+    let is_bound = !plan.is_replacement() || is_present(&get_rotation_path(directory, VOTES_FILE))?;
+    Ok(SignedAttempt::find(directory)?.filter(|_| is_bound))
+}
+
 fn convert_seal_error(error: SealError) -> SetupError {
     SetupError::Rotation(match error {
-        SealError::Ballot(..) => format!("{error}; {ABORT_ADVICE}; then {CLOSE_ADVICE}"),
+        SealError::Ballot(..) => {
+            format!("{error}; {ABORT_ADVICE}; then {CLOSE_ADVICE}{UNFUNDED_ADVICE}")
+        }
         SealError::PendingStep(..) => {
-            format!("{error}; {DRAIN_ADVICE}; if the step remains, abort, {CLOSE_ADVICE}")
+            format!(
+                "{error}; {DRAIN_ADVICE}; if the step remains, abort, {CLOSE_ADVICE}{UNFUNDED_ADVICE}"
+            )
         }
         SealError::PartialClose(..) => {
             format!("{error}; force close it again; then {DRAIN_ADVICE}")
@@ -129,7 +154,7 @@ impl Handover {
             )));
         }
         // The votes can decide for a signed manifest after the operator has deleted this file.
-        if let Some(signed) = SignedAttempt::find(directory)?
+        if let Some(signed) = find_binding_attempt(&plan, directory)?
             && !is_present(&exchange_directory.join(DRAIN_FILE))?
         {
             publish_drain(exchange_directory, signed.epoch)?;
@@ -164,7 +189,13 @@ impl Handover {
             self.own_seal = match is_present(&seal_path)? {
                 true => Record::read(&seal_path)?,
                 false => {
-                    let (mut seal, records) = build_seal(old_keys)?;
+                    let (mut seal, records) = match build_seal(old_keys) {
+                        Ok(result) => result,
+                        Err(error) => {
+                            self.publish_refusal()?;
+                            return Err(error);
+                        }
+                    };
                     self.own_records = Some(records);
                     seal.epoch = self.find_signed_epoch()?.or(seal.epoch);
                     Some(self.sign_seal(old_keys, seal))
@@ -186,8 +217,8 @@ impl Handover {
         Ok(Progress::Complete(Box::new(manifest)))
     }
 
-    /// Returns the epoch of the drain, if this voter has published a seal for it and any voter has signed
-    /// the manifest. That voter refuses a later drain, so only this attempt can complete. It may do so
+    /// Returns the epoch of the drain, if this voter has published a seal for it and one that continues has
+    /// signed the manifest. That voter refuses a later drain, so only this attempt can complete. It may do so
     /// despite a later claim of the node, if [`Self::verify_seals`] finds no other change of the records.
     fn find_signed_epoch(&self) -> Result<Option<Epoch>, SetupError> {
         let has_file = |file_name: &str| self.exchange_directory.join(file_name).exists();
@@ -196,9 +227,24 @@ impl Handover {
         }
         let epoch = Epoch::read(&self.exchange_directory.join(DRAIN_FILE))?;
         let is_signed = has_file(&self.format_file_name::<OldSeal>(epoch, self.plan.voter))
-            && (self.plan.list_voters().iter())
-                .any(|voter| has_file(&self.format_file_name::<Signature>(epoch, voter)));
+            && (self
+                .plan
+                .list_voters()
+                .difference(self.plan.replaced)
+                .iter())
+            .any(|voter| has_file(&self.format_file_name::<Signature>(epoch, voter)));
         Ok(is_signed.then_some(epoch))
+    }
+
+    /// Tells the drain that its attempt cannot complete, so that it ends the node's pause.
+    fn publish_refusal(&self) -> Result<(), SetupError> {
+        let drain_path = self.exchange_directory.join(DRAIN_FILE);
+        if !is_present(&drain_path)? {
+            return Ok(());
+        }
+        let name = self.plan.get_participant(self.plan.voter).name;
+        let file_name = format_refusal_file_name(name, Epoch::read(&drain_path)?);
+        AttemptRefusal.write(&self.exchange_directory.join(file_name))
     }
 
     fn sign_seal(&self, old_keys: &VoterDirectory, seal: Seal) -> OldSeal {
@@ -220,7 +266,13 @@ impl Handover {
         let epoch = self.read_drain_epoch()?;
         let mut attempt = match self.attempt.take() {
             Some(attempt) if attempt.epoch == epoch => attempt,
-            _ => self.start_attempt(epoch)?,
+            _ => match self.start_attempt(epoch) {
+                Err(Interruption::Error(error @ SetupError::Rotation(_))) => {
+                    self.publish_refusal()?;
+                    return Err(error.into());
+                }
+                result => result?,
+            },
         };
         let result = self.finish_attempt(&mut attempt);
         self.attempt = Some(attempt);
@@ -263,6 +315,7 @@ impl Handover {
         let manifest = self.build_manifest(attempt, carried)?;
         let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
         if !is_present(&seal_path)? {
+            self.save_published_records(attempt.epoch)?;
             self.own_seal.write(&seal_path)?;
         }
         let digest = manifest.compute_digest();
@@ -270,7 +323,7 @@ impl Handover {
             epoch: attempt.epoch,
             manifest_digest: digest,
         };
-        match SignedAttempt::find(&self.directory)? {
+        match find_binding_attempt(&self.plan, &self.directory)? {
             None => signed.write(&get_rotation_path(&self.directory, ATTEMPT_FILE))?,
             Some(earlier) if earlier == signed => {}
             Some(_) => {
@@ -394,9 +447,10 @@ impl Handover {
     /// Publishes this voter's preimages, receipts and fee locks, if the rotation has a replacement.
     fn publish_records(&self, epoch: Epoch) -> Result<(), Interruption> {
         let (plan, identity) = (&self.plan, &self.new_keys.identity);
-        if let Some(records) = &self.own_records
-            && !plan.replaced.is_empty()
-        {
+        if plan.replaced.is_empty() || plan.is_replacement() {
+            return Ok(());
+        }
+        if let Some(records) = &self.own_records {
             self.publish_message(epoch, || {
                 EncryptedRecords::encrypt_records(records.clone(), identity, plan)
             })?;
@@ -405,8 +459,28 @@ impl Handover {
             if published[0].digest != hash_records(records) {
                 return Err(SetupError::Rotation(self.describe_changed_records()?).into());
             }
+        } else {
+            let path = self.get_records_path(epoch);
+            if !is_present(&path)? {
+                let saved_path = get_rotation_path(&self.directory, RECORDS_FILE);
+                Signed::<EncryptedRecords>::read(&saved_path)?.write(&path)?;
+            }
         }
         Ok(())
+    }
+
+    /// A sealed voter does not read its store again, so it keeps the file of [`Self::publish_records`].
+    fn save_published_records(&self, epoch: Epoch) -> Result<(), SetupError> {
+        if self.plan.replaced.is_empty() || self.plan.is_replacement() {
+            return Ok(());
+        }
+        Signed::<EncryptedRecords>::read(&self.get_records_path(epoch))?
+            .write(&get_rotation_path(&self.directory, RECORDS_FILE))
+    }
+
+    fn get_records_path(&self, epoch: Epoch) -> PathBuf {
+        (self.exchange_directory)
+            .join(self.format_file_name::<EncryptedRecords>(epoch, self.plan.voter))
     }
 
     /// On a replacement, stores the records of every voter that continues.
@@ -513,6 +587,7 @@ impl Handover {
                     carried: Arc::new(carried),
                     retired_slots: attempt.carry_plan.retired_slots.clone(),
                     step_limits: attempt.carry_plan.step_limits.clone(),
+                    close_limits: attempt.carry_plan.close_limits.clone(),
                 }),
             }),
             ..self.plan.manifest.clone()
@@ -625,6 +700,10 @@ impl<T: Record> Record for Signed<T> {
 
 impl Record for Epoch {
     const KIND: &str = "drain";
+}
+
+impl Record for AttemptRefusal {
+    const KIND: &str = "refusal";
 }
 
 impl Record for OldSeal {

@@ -1,7 +1,7 @@
 //! The files that take each continuing voter's [`InheritedRecords`] to the replacements.
 
-use std::mem;
 use std::path::Path;
+use std::{fs, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, EncryptedSecret, IdentityKey, hash_tagged};
@@ -10,6 +10,7 @@ use lnquorum_protocol::{HtlcPreimage, InheritedRecords, SlotReport, VoterIndex};
 use super::format::MAX_ROTATION_FILE_BYTES;
 use super::is_present;
 use super::plan::Plan;
+use crate::erasure::overwrite_file;
 use crate::file::{PRIVATE_MODE, Record};
 use crate::{DATA_DIRECTORY, SetupError, VoterDirectory};
 
@@ -45,6 +46,16 @@ pub(super) fn save_inherited_records(
     inherited: Vec<InheritedRecords>,
 ) -> Result<(), SetupError> {
     inherited.write(&directory.join(DATA_DIRECTORY).join(INHERITED_FILE))
+}
+
+/// Erases the file of [`save_inherited_records`], which has preimages.
+pub(super) fn erase_inherited_records(directory: &Path) -> Result<(), SetupError> {
+    let path = directory.join(DATA_DIRECTORY).join(INHERITED_FILE);
+    if is_present(&path)? {
+        overwrite_file(&path)?;
+        fs::remove_file(&path).map_err(SetupError::from_io(&path))?;
+    }
+    Ok(())
 }
 
 impl EncryptedRecords {

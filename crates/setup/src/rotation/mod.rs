@@ -29,7 +29,7 @@ pub use completion::{
     abort_rotation, confirm_installation, find_decided_manifest, install_rotation,
 };
 pub use drain_request::DrainRequest;
-pub use handover::{DRAIN_FILE, Handover, publish_drain};
+pub use handover::{DRAIN_FILE, Handover, format_refusal_file_name, publish_drain};
 pub use pause::{FencedMarker, PauseRequest};
 pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};
 
@@ -41,6 +41,8 @@ const PLAN_FILE: &str = "plan.bin";
 /// It precedes the voter's signature on the manifest, and has its seal unless it is a replacement.
 /// While it exists, the old keys cast no vote, and only a quorum's abort erases the new ones.
 const SEAL_FILE: &str = "seal.bin";
+/// It precedes the seal, and is a copy of the voter's published records.
+const RECORDS_FILE: &str = "records.bin";
 /// It follows the seal, and precedes the voter's signature on the manifest that it names.
 const ATTEMPT_FILE: &str = "attempt.bin";
 /// The voter's votes to commit or to abort.

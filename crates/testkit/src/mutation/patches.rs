@@ -43,7 +43,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "crates/protocol/src/quorum.rs",
         "let honest_majority =",
         r#"if crate::is_mutated("quorum_of_k") {
-            return Ok(Self { update: signer_count, close: signer_count, promise: signer_count, close_votes: signer_count, allows_merged_steps: false });
+            return Ok(Self { update: signer_count, close: signer_count, promise: signer_count, close_votes: signer_count, rotation_commit: signer_count, rotation_abort: signer_count, allows_merged_steps: false });
         }
         let honest_majority ="#,
     ),

@@ -42,6 +42,7 @@ impl ClusterKeys {
                 carried,
                 retired_slots: plan.retired_slots.clone(),
                 step_limits: plan.step_limits.clone(),
+                close_limits: plan.close_limits.clone(),
             })),
             ..next.cluster.manifest().clone()
         };

@@ -35,6 +35,23 @@ pub(super) fn commit_on_devices_0_and_1(rotation: &LocalRotation) {
     }
 }
 
+/// Lists the voters that have published a `.commit` file, in the order of their names.
+pub(super) fn list_commit_authors(rotation: &LocalRotation) -> Vec<String> {
+    let entries = rotation.exchange_directory.read_dir().unwrap();
+    let mut authors = Vec::from_iter(entries.filter_map(|entry| {
+        let file_name = entry.unwrap().file_name().into_string().unwrap();
+        Some(
+            file_name
+                .strip_suffix(".commit")?
+                .split_once('.')?
+                .0
+                .to_owned(),
+        )
+    }));
+    authors.sort_unstable();
+    authors
+}
+
 pub(super) fn start_voters(fixture: &mut Fixture) {
     for voter in (0..fixture.cluster.voter_count()).map(Process::Voter) {
         fixture.cluster.start(voter).unwrap();
@@ -148,11 +165,24 @@ async fn withheld_signature_cannot_split_the_devices_between_the_rosters() {
     commit_on_devices_0_and_1(&rotation);
     let names = &rotation.voter_names;
     assert!(!rotation.exchange_directory.join("manifest.bin").exists());
+    // Device 0 has voted to commit, so `abort` neither changes that vote nor casts the next one.
+    let read_vote = |round| {
+        fs::read(
+            rotation
+                .exchange_directory
+                .join(format!("device0.{round}.vote")),
+        )
+    };
+    let expected_vote = read_vote(1).unwrap();
+    fs::remove_file(rotation.exchange_directory.join("device0.1.vote")).unwrap();
     assert!(
         rotation
             .run_step("abort", "device0")
             .contains("Waiting for")
     );
+    assert_eq!(read_vote(1).unwrap(), expected_vote);
+    assert!(read_vote(2).is_err());
+    assert!(root.join("device0/rotation/keys.bin").exists());
     let mut others = names[2..].to_vec();
     for _ in 0..4 {
         others.retain(|name| rotation.run_step("abort", name).contains("Waiting for"));
@@ -223,11 +253,17 @@ async fn abort_on_three_voters_and_commit_on_three_others_still_completes() {
     for name in aborting {
         assert!(rotation.run_step("abort", name).contains("Waiting for"));
     }
+    // Five voters can still abort in round 2, so these three sign no commit of the manifest.
+    for name in aborting {
+        assert!(rotation.run_step("switch", name).contains("Waiting for"));
+    }
+    assert_eq!(list_commit_authors(&rotation), ["device0", "device1"]);
     let mut names = [aborting, committing].concat();
     for _ in 0..4 {
         names.retain(|name| !rotation.run_step("switch", name).contains(COMPLETE_TEXT));
     }
     assert_eq!(names, []);
+    assert!(list_commit_authors(&rotation).len() >= 5);
     rotation.join_coordinators().unwrap();
     for voter in 0..6 {
         fixture.cluster.start(Process::Voter(voter)).unwrap();

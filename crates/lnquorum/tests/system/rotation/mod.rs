@@ -7,6 +7,7 @@ mod relay;
 pub mod runbook;
 mod running_node;
 mod split_votes;
+mod unfunded_channel;
 
 use lnquorum_protocol::Request;
 use lnquorum_setup::{Name, VoterDirectory};

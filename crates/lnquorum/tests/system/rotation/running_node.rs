@@ -54,5 +54,8 @@ async fn node_resumes_under_a_new_epoch_if_its_drain_is_killed() {
     .await;
     fixture.start_node().await;
     fixture.check_forwarding().await;
+    let log = std::fs::read_to_string(fixture.cluster.get_log_path(Process::Node)).unwrap();
+    let expected = "`rotation drain` has ended without installing the next manifest";
+    assert!(log.contains(expected), "{log}");
     rotation.assert_step_fails("switch", "device0", "not from the last node process");
 }

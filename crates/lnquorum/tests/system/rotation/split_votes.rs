@@ -5,8 +5,8 @@ use std::fs;
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::{LocalRotation, Process};
 
-use super::interruptions::commit_on_devices_0_and_1;
-use super::runbook::{COMPLETE_TEXT, RotationSteps};
+use super::interruptions::{commit_on_devices_0_and_1, list_commit_authors};
+use super::runbook::{COMPLETE_TEXT, RotationSteps, rotate_keys};
 use super::start_fixture;
 use crate::node::fixture::Fixture;
 
@@ -42,6 +42,37 @@ async fn check_devices_vote(fixture: &mut Fixture) {
     let [channel, _] = fixture.wait_until_both_idle(0).await;
     let watchtower = fixture.connect_watchtower().await;
     watchtower.force_close(channel.slot).await.unwrap();
+}
+
+/// Device 0 publishes its shares, and then fails before its signature.
+#[tokio::test]
+async fn four_sealed_devices_abort_and_replace_the_fifth_without_witnesses() {
+    let mut fixture = Fixture::start_with(|options| options.witness_count = Some(0), |_| {}).await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    let names = &rotation.voter_names;
+    for name in [names, names, &names[1..]].concat() {
+        assert!(rotation.run_step("switch", name).contains("Waiting for"));
+    }
+    end_rotation(&rotation, &names[1..]);
+    for voter in (1..5).map(Process::Voter) {
+        fixture.cluster.start(voter).unwrap();
+    }
+    rotate_keys(&mut fixture.cluster, &[0]);
+    super::restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+}
+
+/// Three commits are a close quorum, but decide nothing, because two of them can be liars'.
+#[tokio::test]
+async fn three_commits_complete_no_manifest_without_witnesses() {
+    let mut fixture = Fixture::start_with(|options| options.witness_count = Some(0), |_| {}).await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    commit_on_devices_0_and_1(&rotation);
+    assert!(rotation.run_step("switch", "device2").contains(".vote"));
+    assert_eq!(list_commit_authors(&rotation), [""; 0]);
+    end_rotation(&rotation, &rotation.voter_names[..4]);
 }
 
 #[tokio::test]

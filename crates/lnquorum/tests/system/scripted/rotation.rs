@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate, Operation,
-    Request, Response, Rule, SealError,
+    Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate,
+    LocalCommitment, Operation, Request, Response, Rule, SealError,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, Counterparty, InProcessCluster, ScriptedChannel,
@@ -25,17 +25,22 @@ fn open_channel(cluster: &InProcessCluster, node: &mut Coordinator) -> ScriptedC
 
 /// Checks the seals of all voters but device 0.
 fn check_seals(cluster: &InProcessCluster) -> Result<CarryPlan, SealError> {
-    let seals = Vec::from_iter(
-        (cluster.hosts[1..].iter()).map(|host| host.lock().core.build_seal(&[]).unwrap()),
-    );
+    let seals = Vec::from_iter(cluster.hosts[1..].iter().map(|host| {
+        let voter = &host.lock().core;
+        let mut seal = voter.build_seal(&[]).unwrap();
+        voter.mark_unfunded_slots(&mut seal, &voter.list_unfunded_slots(&cluster.ledger));
+        seal
+    }));
     (cluster.keys.cluster).check_seals(&Vec::from_iter((1..).zip(&seals)))
 }
 
 /// Replaces device 0, and returns the old keys. The voters then need reports.
 fn replace_first_device(cluster: &mut InProcessCluster) -> ClusterKeys {
     let carry_plan = check_seals(cluster).unwrap();
+    let lineage = &cluster.keys.cluster.manifest().lineage;
+    let seed = 2 + (lineage.as_ref()).map_or(0, |lineage| lineage.earlier_voters.len() as u64);
     let keys = (cluster.keys)
-        .rotate_keys(&carry_plan, [0].into_iter().collect(), 2)
+        .rotate_keys(&carry_plan, [0].into_iter().collect(), seed)
         .unwrap();
     for (voter, host) in cluster.hosts.iter().enumerate() {
         host.lock().install_keys(&keys, voter == 0);
@@ -189,6 +194,7 @@ fn unfinished_opening_step_on_which_funds_can_depend_blocks_the_rotation() {
     channel.hold_local(node, Vec::new()).unwrap();
     channel.sign_remote(node, Vec::new()).unwrap();
     let remote_point = channel.peer.derive_point(1);
+    cluster.ledger.mine(1);
     let operations = vec![Operation::Ready { remote_point }, Operation::Shutdown];
     node.collect_votes(&node.prepare_step(SLOT, operations));
     assert!(matches!(
@@ -301,15 +307,165 @@ fn ballot_accepts_an_amendment_of_an_earlier_roster_only_if_it_is_recorded() {
 }
 
 /// Only a hostile node makes a channel ready before its funding.
+fn open_unfunded_channel(node: &mut Coordinator) -> ScriptedChannel {
+    let skip_funding = |_| bitcoin::OutPoint::null();
+    ScriptedChannel::open(node, SLOT, ChannelOptions::default(), skip_funding).unwrap()
+}
+
+/// Replaces device 0, and connects `node` to the next roster.
+fn rotate_with_node(cluster: &mut InProcessCluster, node: &mut Coordinator) {
+    replace_first_device(cluster);
+    node.cluster = cluster.keys.cluster.clone();
+    node.relay_reports();
+}
+
+/// Returns the response of `device` to a close with `commitment`, for which all current voters have voted.
+fn request_close_share(
+    cluster: &InProcessCluster,
+    node: &mut Coordinator,
+    device: u8,
+    commitment: LocalCommitment,
+) -> Option<Response> {
+    let colluders = (0..cluster.hosts.len() as u8).map(|voter| cluster.keys.create_colluder(voter));
+    let votes = colluders.map(|colluder| colluder.unwrap().attest(commitment.compute_id()).vote);
+    let certificate = CloseCertificate {
+        authority: CloseAuthority::Votes(votes.collect()),
+        commitment,
+    };
+    node.call(device, Request::SignClose(Arc::new(certificate)))
+}
+
 #[test]
-#[should_panic(expected = "PendingStep")]
 fn step_on_a_ready_channel_without_funding_does_not_block_a_rotation() {
+    let mut cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    let mut channel = open_unfunded_channel(node);
+    let hold = channel.build_hold(node, vec![build_add(0, 1_000_000, 400, ())]);
+    let step = node.prepare_step(SLOT, vec![hold.unwrap()]);
+    node.collect_votes(&step);
+    // The second rotation inherits the limit.
+    for _ in 0..2 {
+        rotate_with_node(&mut cluster, node);
+        assert!(node.collect_votes(&step).votes.is_empty());
+        node.force_close(SLOT).unwrap();
+    }
+}
+
+#[test]
+fn step_on_a_channel_with_a_confirmed_or_spent_funding_blocks_the_rotation() {
+    for is_spent in [false, true] {
+        let cluster = start_cluster(0);
+        let node = &mut cluster.connect_node();
+        let mut channel = open_channel(&cluster, node);
+        cluster.ledger.mine(1);
+        let hold = channel.build_hold(node, vec![build_add(0, 1_000_000, 400, ())]);
+        node.collect_votes(&node.prepare_step(SLOT, vec![hold.unwrap()]));
+        if is_spent {
+            let (commitment, _) = node.force_close(SLOT).unwrap();
+            cluster.ledger.mine_transactions(&[commitment]).unwrap();
+        }
+        assert!(matches!(
+            check_seals(&cluster),
+            Err(SealError::PendingStep(SLOT, _))
+        ));
+    }
+}
+
+/// Devices 3 and 4 and the witnesses certify the revocation with the replaced device, and no voter learns that.
+#[test]
+fn next_roster_signs_no_commitment_that_a_hidden_step_of_an_unfunded_channel_revokes() {
+    let mut cluster = start_cluster(2);
+    let node = &mut cluster.connect_node();
+    let mut channel = open_unfunded_channel(node);
+    let revoked = node
+        .get_state(SLOT)
+        .unwrap()
+        .get_local_commitment(0)
+        .unwrap();
+    (channel.hold_local(node, vec![build_add(0, 1_000_000, 400, ())])).unwrap();
+    let revocation = node.build_revocation(SLOT).unwrap();
+    let all_voters = std::mem::replace(&mut node.targets, vec![0, 3, 4, 5, 6]);
+    let ballot = node.collect_votes(&node.prepare_step(SLOT, vec![revocation]));
+    assert_eq!(ballot.votes.len(), 5);
+    node.targets = all_voters;
+    assert!(check_seals(&cluster).is_err());
+    node.force_close(SLOT).unwrap();
+    rotate_with_node(&mut cluster, node);
+    for device in 0..5 {
+        let response = request_close_share(&cluster, node, device, revoked.clone());
+        assert!(
+            matches!(response, Some(Response::Refused(_))),
+            "{response:?}"
+        );
+    }
+    node.force_close(SLOT).unwrap();
+}
+
+#[test]
+fn ballot_on_an_unfunded_channel_blocks_a_rotation_only_until_it_has_certified_a_close() {
+    let mut cluster = start_cluster(2);
+    let node = &mut cluster.connect_node();
+    let mut channel = open_unfunded_channel(node);
+    let revoked = node
+        .get_state(SLOT)
+        .unwrap()
+        .get_local_commitment(0)
+        .unwrap();
+    let merged = channel.build_merged_step(node, false, vec![build_add(0, 1_000_000, 400, ())]);
+    let step = node.prepare_step(SLOT, merged.unwrap());
+    node.collect_votes(&step);
+    assert!(matches!(
+        check_seals(&cluster),
+        Err(SealError::PendingStep(SLOT, _))
+    ));
+    let entries = node.enter_ballot(SLOT, &[]).unwrap();
+    let proposal = BallotProposal::Fresh {
+        certified: node.certified[&SLOT].clone(),
+        hold: step.find_hold(),
+    };
+    let lock = node.prepare_ballot(1, &proposal, entries).unwrap();
+    let certificate = node.commit_ballot(&lock).unwrap();
+    assert!(matches!(
+        check_seals(&cluster),
+        Err(SealError::Ballot(SLOT, _))
+    ));
+    let expected = node.sign_close(&certificate).unwrap();
+
+    for _ in 0..2 {
+        rotate_with_node(&mut cluster, node);
+        for device in 0..5 {
+            let response = request_close_share(&cluster, node, device, revoked.clone());
+            assert!(
+                matches!(response, Some(Response::Refused(_))),
+                "{response:?}"
+            );
+        }
+        assert_eq!(node.sign_close(&certificate).unwrap(), expected);
+    }
+}
+
+/// No force close is possible before commitment 0 is certified.
+#[test]
+fn step_that_runs_past_the_opening_does_not_block_a_rotation_without_witnesses() {
     let cluster = start_cluster(0);
     let node = &mut cluster.connect_node();
-    let skip_funding = |_| bitcoin::OutPoint::null();
-    let mut channel =
-        ScriptedChannel::open(node, SLOT, ChannelOptions::default(), skip_funding).unwrap();
-    let hold = channel.build_hold(node, vec![build_add(0, 1_000_000, 400, ())]);
-    node.collect_votes(&node.prepare_step(SLOT, vec![hold.unwrap()]));
-    check_seals(&cluster).unwrap();
+    let mut channel = start_opening(&cluster, node, SLOT);
+    let remote_point = channel.peer.derive_point(1);
+    let build_sign_remote = |number| Operation::SignRemote {
+        number,
+        updates: Vec::new(),
+        dropped_htlc_ids: Vec::new(),
+    };
+    let opening = [
+        channel.build_hold(node, Vec::new()).unwrap(),
+        build_sign_remote(0),
+        Operation::Ready { remote_point },
+    ];
+    let build_operations = |last| [&opening[..], &[last]].concat();
+    let error = node
+        .submit(SLOT, build_operations(build_sign_remote(1)))
+        .unwrap_err();
+    assert!(error.to_string().contains("in an earlier step"), "{error}");
+    node.collect_votes(&node.prepare_step(SLOT, build_operations(Operation::Shutdown)));
+    assert_eq!(check_seals(&cluster).unwrap().retired_slots, [SLOT].into());
 }

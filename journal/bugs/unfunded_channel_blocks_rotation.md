@@ -26,9 +26,9 @@ Before commitment 0 is certified no close is possible. Without witnesses such a 
 
 **Tests.** `rotation::unfunded_channel`, and the tests of unfunded channels in `scripted::rotation`. The model does not have this rule.
 
-**Limits,** by reading. These still block:
+**Open.** These still block, and each has an expected failure in `scripted::rotation`:
 
 - a merged step or ballot whose only close certificate is for a commitment that a continuing voter has voted to revoke in a step of its own;
 - a step before commitment 0 is certified, if the cluster has witnesses but no update quorum continues.
 
-A recovery closes a channel of the table's second row only if its plan has that commitment. Every device stores the certificate at the next roster's first force close.
+By reading, a recovery closes a channel of the table's second row only if its plan has that commitment. Every device stores the certificate at the next roster's first force close.

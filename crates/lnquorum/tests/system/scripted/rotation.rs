@@ -469,3 +469,39 @@ fn step_that_runs_past_the_opening_does_not_block_a_rotation_without_witnesses()
     node.collect_votes(&node.prepare_step(SLOT, build_operations(Operation::Shutdown)));
     assert_eq!(check_seals(&cluster).unwrap().retired_slots, [SLOT].into());
 }
+
+/// An open bug: a force close repeats the stored certificate, under which devices 1 and 2 never sign.
+#[test]
+#[should_panic(expected = "Ballot")]
+fn close_of_a_partly_revoked_commitment_on_an_unfunded_channel_does_not_block_a_rotation() {
+    let cluster = start_cluster(2);
+    let node = &mut cluster.connect_node();
+    let mut channel = open_unfunded_channel(node);
+    let first = node.get_state(SLOT).unwrap().get_local_commitment(0);
+    (channel.hold_local(node, vec![build_add(0, 1_000_000, 400, ())])).unwrap();
+    let revocation = node.build_revocation(SLOT).unwrap();
+    node.targets = vec![1, 2];
+    node.collect_votes(&node.prepare_step(SLOT, vec![revocation]));
+    node.targets = vec![0, 3, 4, 5, 6];
+    let certificate = node.certify_close(first.unwrap()).unwrap();
+    node.sign_close(&certificate).unwrap();
+    node.targets = (0..7).collect();
+    node.enter_ballot(SLOT, &[]).unwrap();
+    check_seals(&cluster).unwrap();
+}
+
+/// An open bug: four voters cannot finish the step, and the replaced ones may have signed the funding with a liar.
+#[test]
+#[should_panic(expected = "PendingStep")]
+fn first_commitment_in_flight_does_not_block_two_replacements_with_one_witness() {
+    let cluster = start_cluster(1);
+    let node = &mut cluster.connect_node();
+    let mut channel = start_opening(&cluster, node, SLOT);
+    let hold = channel.build_hold(node, Vec::new()).unwrap();
+    node.collect_votes(&node.prepare_step(SLOT, vec![hold]));
+    let seals = Vec::from_iter(
+        (cluster.hosts[2..].iter()).map(|host| host.lock().core.build_seal(&[]).unwrap()),
+    );
+    let seals = Vec::from_iter((2..).zip(&seals));
+    cluster.keys.cluster.check_seals(&seals).unwrap();
+}

@@ -39,7 +39,7 @@ impl Client {
         self.check_availability()?;
         let state = self.require_state(slot)?;
         let musig = &state.get_channel()?.setup.musig;
-        let (mut failed, mut late) = (DeviceSet::EMPTY, DeviceSet::EMPTY);
+        let (mut failed, mut late) = (DeviceSet::EMPTY, self.list_avoided_signers());
         loop {
             // The attempts are sequential, because a device keeps one nonce for a channel.
             let (signers, deadline) = match self.select_signers(DeviceSet(failed.0 | late.0), 1) {

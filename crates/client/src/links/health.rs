@@ -243,10 +243,9 @@ impl Client {
             let link = self.lock_link(device);
             link.is_signing().then(|| Candidate {
                 outstanding_count: link.latency.count_outstanding(),
-                is_distrusted: link
-                    .faults
-                    .distrusted_until
-                    .is_some_and(|until| now < until),
+                // A silent device must not rank before a liar that responds.
+                is_distrusted: link.get_voter_state(now) == VoterState::Silent
+                    || (link.faults.distrusted_until).is_some_and(|until| now < until),
                 latency: link.latency.estimate_latency(now),
                 device,
             })
@@ -284,11 +283,23 @@ impl Client {
         }
     }
 
-    /// Ranks `devices` last for a while, after a failure that proves no fault.
+    /// Avoids `devices` for closing nonces for a while, after a failure that proves no fault. Their
+    /// rank stays, or other outputs could wait for K-1 slow devices.
     pub(crate) fn avoid_signers(&self, devices: DeviceSet) {
         for device in devices.iter() {
-            self.lock_link(device).faults.distrusted_until = Some(Instant::now() + DISTRUST_PERIOD);
+            self.lock_link(device).faults.avoided_until = Some(Instant::now() + DISTRUST_PERIOD);
         }
+    }
+
+    /// Lists the devices of [`Self::avoid_signers`], and the silent ones.
+    pub(crate) fn list_avoided_signers(&self) -> DeviceSet {
+        let now = Instant::now();
+        let is_avoided = |device: &VoterIndex| {
+            let link = self.lock_link(*device);
+            link.get_voter_state(now) == VoterState::Silent
+                || link.faults.avoided_until.is_some_and(|until| now < until)
+        };
+        self.list_devices().iter().filter(is_avoided).collect()
     }
 
     /// Records that two voters disagree on `subject`.

@@ -62,7 +62,7 @@ impl LatencyEstimator {
 /// A device that can be asked for outputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Candidate {
-    /// Whether it recently sent an invalid response.
+    /// Whether it recently sent an invalid response, or is silent.
     pub is_distrusted: bool,
     pub latency: Duration,
     pub device: VoterIndex,

@@ -126,6 +126,8 @@ pub(crate) struct FaultRecord {
     pub count: u64,
     pub last_reason: Option<String>,
     pub distrusted_until: Option<Instant>,
+    /// Until then the device supplies a closing nonce only if no other can.
+    pub avoided_until: Option<Instant>,
     pub disputed_by: VoterSet,
 }
 

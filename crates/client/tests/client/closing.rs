@@ -1,13 +1,19 @@
 //! Force closes, mutual closes and spends.
 
+use std::time::Duration;
+
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::{ClosingProposal, ClosingVariant, Side};
 use lnquorum_client::ClientError;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
-use lnquorum_protocol::{Act, Closing, Operation, Request, Response, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::{
+    Act, Closing, Operation, Refusal, Request, Response, SigningTarget, Withdrawal, WithdrawalPart,
+};
+use tokio::time::sleep;
 
-use crate::channel::{derive_peer_nonce, start_with_channel};
+use crate::channel::{TestChannel, derive_peer_nonce, start_with_channel};
+use crate::cluster::{TestCluster, measure};
 
 #[tokio::test(start_paused = true)]
 async fn force_close_succeeds_with_one_withholding_and_one_lying_device() {
@@ -131,20 +137,7 @@ async fn closing_transactions_are_signed_as_closer_and_as_closee() {
         .submit(vec![Operation::Shutdown], None)
         .await
         .unwrap();
-    let build_closing = |closer: Side| Closing {
-        slot,
-        proposal: ClosingProposal {
-            closer,
-            local_balance_msat: 5_000_000_000,
-            remote_balance_msat: 5_000_000_000,
-            closer_script: cluster.cluster.wallet_script().clone(),
-            closee_script: cluster.cluster.wallet_script().clone(),
-            fee_sat: 500,
-            lock_time: 0,
-        },
-        variant: ClosingVariant::CloserAndClosee,
-        peer_nonce: derive_peer_nonce(0),
-    };
+    let build_closing = |closer| build_closing(&cluster, slot, closer);
     cluster.crash_voter(0, true);
     assert!(
         client
@@ -219,4 +212,49 @@ async fn wallet_spend_needs_only_k_devices() {
     };
     let transaction = channel.client.sign_spend(request).await.unwrap();
     assert_eq!(transaction.input[0].witness[0].len(), 64);
+}
+
+fn build_closing(cluster: &TestCluster, slot: u32, closer: Side) -> Closing {
+    Closing {
+        slot,
+        proposal: ClosingProposal {
+            closer,
+            local_balance_msat: 5_000_000_000,
+            remote_balance_msat: 5_000_000_000,
+            closer_script: cluster.cluster.wallet_script().clone(),
+            closee_script: cluster.cluster.wallet_script().clone(),
+            fee_sat: 500,
+            lock_time: 0,
+        },
+        variant: ClosingVariant::CloserAndClosee,
+        peer_nonce: derive_peer_nonce(0),
+    }
+}
+
+/// Device 0 is the fastest, and claims to have lost each closing nonce.
+#[tokio::test(start_paused = true)]
+async fn lost_closing_nonce_avoids_its_device_only_for_closing_nonces() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let (client, slot) = (&channel.client, channel.slot);
+    let other = TestChannel::open(&cluster, client).await;
+    cluster.lock_host(0).round_trip = Duration::from_millis(1);
+    (3..5).for_each(|device| cluster.lock_host(device).round_trip = Duration::from_secs(2));
+    sleep(Duration::from_secs(10)).await;
+    cluster.set_hook(0, |request, response| match request {
+        Request::Sign { subject, .. } if matches!(**subject, SigningTarget::Closing(_)) => {
+            Some(Response::Refused(Refusal::UnknownNonce))
+        }
+        _ => Some(response),
+    });
+    let shutdown = vec![Operation::Shutdown];
+    channel.submit(shutdown, None).await.unwrap();
+    for is_signed in [false, true] {
+        let nonce = client.create_closing_nonce(slot).await.unwrap();
+        let closing = build_closing(&cluster, slot, Side::Remote);
+        let result = client.sign_closing(closing, Some(nonce)).await;
+        assert_eq!(result.is_ok(), is_signed, "{result:?}");
+        // The clock is simulated.
+        let ((), duration) = measure(other.run_update()).await;
+        assert!(duration < Duration::from_millis(400), "{duration:?}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_client::{ClientError, VoterState};
-use lnquorum_protocol::Operation;
+use lnquorum_protocol::{Operation, Response};
 use tokio::time::sleep;
 
 use crate::channel::{TestChannel, start_with_channel};
@@ -46,6 +46,28 @@ async fn updates_and_opens_continue_with_two_silent_devices() {
         .run_update()
         .await;
     wait_until(|| channel.client.get_health().voters[1].state == VoterState::Silent).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn distrusted_device_signs_before_silent_ones() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let get_health = |voter: usize| channel.client.get_health().voters.swap_remove(voter);
+    cluster.lock_host(0).round_trip = Duration::from_millis(1);
+    cluster.set_hook(0, |_, mut response| {
+        if let Response::StepVote(response) = &mut response {
+            response.vote.attestation.signature.0[0] ^= 1;
+        }
+        Some(response)
+    });
+    channel.run_update().await;
+    assert!(get_health(0).fault_count > 0);
+    cluster.lock_host(0).hook = None;
+    (3..5).for_each(|device| cluster.set_hook(device, |_, _| None));
+    wait_until(|| (3..5).all(|device| get_health(device).state == VoterState::Silent)).await;
+    for _ in 0..20 {
+        let ((), duration) = measure(channel.run_update()).await;
+        assert!(duration < Duration::from_millis(400), "{duration:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -183,6 +183,8 @@ async fn restarted_voter_repeats_its_own_vote_but_trusts_no_reported_lock() {
     sleep(Duration::from_secs(1)).await;
     let (step, settings) = build_outdated_step(&cluster, &channel);
     request_vote(&channel, 0, &step, &[]).await.unwrap();
+    // After the amendment, one report would not suffice for the lock.
+    restart_with_report(&cluster, &channel, 1).await;
     let approval = cluster.approve_act(Act::Amend(settings));
     (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
     for (voter, has_voted) in [(0, true), (1, false)] {
@@ -288,4 +290,67 @@ async fn outdated_step_with_k_votes_blocks_no_slot_after_the_grace_period() {
     client.resume_slot(channel.slot).await.ok();
     let resumed = client.resume_slot(channel.slot).await;
     resumed.expect("the step with K votes blocks its slot");
+}
+
+/// Restarts `voter`, which reads the report of voter 0 first.
+async fn restart_with_report(cluster: &TestCluster, channel: &TestChannel, voter: u8) {
+    cluster.crash_voter(voter, true);
+    cluster.relay_report(0, voter);
+    cluster.connect_node(&channel.client, voter);
+    sleep(Duration::from_secs(5)).await;
+}
+
+/// Voter 0 votes for a step, the other devices restart, and an amendment forbids the step.
+async fn check_withdrawal_after_restarts(is_amended_first: bool) {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    sleep(Duration::from_secs(1)).await;
+    let (step, settings) = build_outdated_step(&cluster, &channel);
+    request_vote(&channel, 0, &step, &[]).await.unwrap();
+    let approval = cluster.approve_act(Act::Amend(settings));
+    let amend = || (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+    if is_amended_first {
+        amend();
+    }
+    for voter in 1..5 {
+        restart_with_report(&cluster, &channel, voter).await;
+    }
+    amend();
+    channel.client.shut_down().await;
+    let client = cluster.start_node(&Arc::default()).await;
+    client.resume_slot(channel.slot).await.ok();
+    let resumed = client.take_ownership(channel.slot).await;
+    let state = resumed
+        .expect("the step with one vote blocks its slot")
+        .state;
+    assert_eq!(state.get_channel().unwrap().fee_updates, []);
+    TestChannel { client, ..channel }.run_update().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outdated_step_with_one_vote_is_withdrawn_after_restarts() {
+    check_withdrawal_after_restarts(true).await;
+}
+
+/// An open bug: a promise does not tell an adopted lock from a vote.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the step with one vote blocks its slot: Refused")]
+async fn step_that_restarts_have_spread_before_an_amendment_is_withdrawn() {
+    check_withdrawal_after_restarts(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outdated_step_is_adopted_by_a_wiped_voter_or_from_k_reports() {
+    for (vote_count, keeps_disk) in [(1, false), (3, true)] {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        sleep(Duration::from_secs(1)).await;
+        let (step, settings) = build_outdated_step(&cluster, &channel);
+        for voter in 0..vote_count {
+            request_vote(&channel, voter, &step, &[]).await.unwrap();
+        }
+        let approval = cluster.approve_act(Act::Amend(settings));
+        (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+        cluster.crash_voter(4, keeps_disk);
+        (0..4).for_each(|reporter| cluster.relay_report(reporter, 4));
+        assert_eq!(cluster.read_record(4, channel.slot).pending.len(), 1);
+    }
 }

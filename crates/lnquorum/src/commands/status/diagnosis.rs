@@ -297,6 +297,21 @@ impl StatusReport {
                 "raise it with the amendment `limits`",
                 [No, Yes, Yes],
             )
+        } else if total_sat >= limit_sat && limit_sat < limits.limits.fee_reserve_sat {
+            let balance_sat = reserve.balance_sat;
+            let locks = match balance_sat.saturating_sub(limit_sat) {
+                0 => String::new(),
+                locked_sat => {
+                    format!(", less {locked_sat} sat for the watchtowers' minimum locks,")
+                }
+            };
+            (
+                format!(
+                    "the fee reserve's balance of {balance_sat} sat{locks} backs allowances of {limit_sat} sat, and {total_sat} sat are in use"
+                ),
+                DEPOSIT,
+                [No, Yes, Yes],
+            )
         } else if total_sat >= limit_sat {
             (
                 format!(

@@ -177,6 +177,27 @@ fn missing_coordinators_are_reported() {
 }
 
 #[test]
+fn reserve_below_its_limit_needs_only_a_deposit_and_names_the_minimum_locks() {
+    let mut report = build_report();
+    report.fee_reserve = Some(FeeReserveUsage {
+        balance_sat: 300_000,
+        allowance_limit_sat: 0,
+        allowance_total_sat: 0,
+    });
+    let problem = &Diagnosis::from_report(&report).problems[0];
+    assert!(
+        problem.reason.contains("minimum locks"),
+        "{}",
+        problem.reason
+    );
+    assert!(
+        !problem.remedy.contains("fee_reserve_sat"),
+        "{}",
+        problem.remedy
+    );
+}
+
+#[test]
 fn limits_that_stop_forwards_are_reported() {
     assert_diagnosis(
         |report| report.limits.as_mut().unwrap().suspended = true,

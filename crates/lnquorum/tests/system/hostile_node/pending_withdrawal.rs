@@ -1,13 +1,13 @@
 //! An urgent claim whose only possible fee input is spent by an unconfirmed withdrawal.
 
-use bitcoin::{OutPoint, Transaction, absolute::LockTime, transaction::Version};
+use bitcoin::{OutPoint, Transaction};
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
 use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{Behavior, Ledger, MempoolPolicy};
 use lnquorum_testkit::script::ChannelOptions;
 
-use super::mempool::{build_keyless_input, build_keyless_output};
+use super::mempool::build_keyless_output;
 use super::reserve_attacks::lock_wallet_in_channel;
 use super::testbed::*;
 use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
@@ -117,19 +117,16 @@ fn keyed_anchor_spend_pays_for_a_withdrawal_that_it_cannot_replace() {
 fn zero_fee_claim_frees_an_input_that_the_recipient_of_a_withdrawal_pins() {
     let (mut testbed, withdrawal) =
         start_with_withdrawal(ChannelOptions::default().with_zero_fee(), FEE_SAT);
-    // The recipient has no output yet.
-    assert!(!testbed.broadcast_transaction(&Transaction {
-        version: Version::TWO,
-        lock_time: LockTime::ZERO,
-        input: vec![build_keyless_input(OutPoint::new(
-            withdrawal.compute_txid(),
-            0
-        ))],
-        output: vec![build_keyless_output(650); 2_300],
-    }));
+    // The recipient has no output yet, and the wallet's output 0 allows no unconfirmed child.
+    let scripts = withdrawal.output.iter().map(|output| &output.script_pubkey);
+    let cluster = &testbed.node.cluster;
+    assert_eq!(
+        Vec::from_iter(scripts),
+        [Account::Wallet, Account::FeeReserve].map(|account| cluster.get_script(account))
+    );
     testbed.set_feerate(100);
     testbed.mine_to_height(INCOMING_EXPIRY - 4);
-    claim_forward(&mut testbed, &withdrawal);
+    assert!(!claim_forward(&mut testbed, &withdrawal));
 }
 
 #[test]

@@ -221,20 +221,33 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
 
     let destination = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
-    let act = format!(
-        "withdrawal --fee-reserve --address {destination} --amount-sat 5000 --max-fee-sat 1000"
-    );
-    approve_act(directory, "withdrawal", &act);
-    let arguments = "wallet withdraw --dir node --approval withdrawal";
-    let output = crate::command::build_command(directory, arguments)
-        .output()
-        .unwrap();
-    assert_eq!(output.status.code(), Some(3), "{output:?}");
-    fixture.ledger.mine(1).await.unwrap();
-    run_command(directory, arguments);
-    fixture.ledger.mine(1).await.unwrap();
-    let change_sat: u64 = read_balance().trim().parse().unwrap();
-    assert!((44_000..45_000).contains(&change_sat), "{change_sat}");
+    let read_balances_sat = || {
+        let wallet = run_command(directory, "wallet balance --dir device0");
+        [wallet, read_balance()].map(|output| output.trim().parse::<u64>().unwrap())
+    };
+    // The wallet keeps what the payout leaves of its fee limit, which is 10,000 sat by default.
+    for (name, options, max_kept_sat) in [
+        ("default", "", 5_000),
+        ("limited", " --max-fee-sat 1000", 500),
+    ] {
+        let [initial_wallet_sat, initial_reserve_sat] = read_balances_sat();
+        let act =
+            format!("withdrawal --fee-reserve --address {destination} --amount-sat 5000{options}");
+        approve_act(directory, name, &act);
+        let arguments = format!("wallet withdraw --dir node --approval {name}");
+        let output = crate::command::build_command(directory, &arguments)
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        fixture.ledger.mine(1).await.unwrap();
+        run_command(directory, &arguments);
+        fixture.ledger.mine(1).await.unwrap();
+        let [wallet_sat, reserve_sat] = read_balances_sat();
+        let kept_sat = wallet_sat - initial_wallet_sat;
+        assert!(kept_sat <= max_kept_sat, "{name}: {kept_sat}");
+        let spent_sat = initial_reserve_sat - reserve_sat - kept_sat;
+        assert!((5_001..=6_000).contains(&spent_sat), "{name}: {spent_sat}");
+    }
 }
 
 #[tokio::test]

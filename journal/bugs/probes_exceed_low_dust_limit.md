@@ -7,5 +7,6 @@
 **Cause.** No dust limit refuses a probe, because a replaced commitment needs one, and BOLT 2 allows no smaller HTLC.
 
 **Rejected.** Refusing the probe stalls the channel until it closes, which costs more. A probe with an output is not worth claiming either. Refusing such a peer would leave a limit of 0 without most peers, and miss the open channels.
+A minimum of 2,000 sat for the limit would only forbid the setting: the same 1,998 sat stay at stake.
 
 **Test.** `probes_fit_a_dust_limit_below_two_minimal_htlcs`, expected to fail.

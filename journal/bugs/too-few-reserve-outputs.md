@@ -25,5 +25,5 @@ It refuted the first definition of a backlog, which required more waiting claims
 ## Cost and limits
 
 No forward is refused, and no update waits. A claim within about 12% of its stake's cap or its share yields to a backlog that protects more, even in its last block.
-If all waiting claims are that near their shares and nothing unshared is left, no output is added. That is the loss of [a fee above the share](fee-above-the-share.md), at a feerate about 12% lower.
+If all waiting claims are that near their caps, they [split at a lower feerate](overstated_estimate_prevents_split.md).
 A stolen watchtower key can now split the reserve down to 1,000 sat; it could already burn it.

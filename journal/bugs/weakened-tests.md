@@ -21,4 +21,4 @@ The interleavings that [the process tests avoid](../test-races.md) now have test
 Thread pools above 4 have none. Four other seeds are still pinned, and nothing shows that they reach their cases.
 
 Of seeds 0 to 3,999 with these checkers, on the product of `1b12b6c4`, seed 3446 failed: a fee of 18,051 sat against a bound of 17,600. It has no contest, so the
-earlier bound is the same. An anchor spend paid a distant target's estimate and missed blocks, and its first escalation then quadrupled its fee. That is not fixed.
+earlier bound is the same. An anchor spend paid a distant target's estimate and missed blocks, and its first escalation then quadrupled its fee. See [the fix](first_escalation_overpays.md).

@@ -16,7 +16,7 @@ Version 3 was rejected by reasoning: a child of 1,000 vB still exceeds an anchor
 ## Cost
 
 One more transaction, and a repetition of `wallet withdraw` after a block. If a funding or a fee takes the wallet's output first, the withdrawal ends with a conflict and pays nothing.
-A direct withdrawal that an earlier release signed can still be pinned. One of our own claims can still keep an input after a fee rise, if its fee exceeds the other claim's cap.
+A direct withdrawal that an earlier release signed can still be pinned. One of our own claims can [keep an input](capped_claim_keeps_input.md) too.
 
 ## Tests
 

@@ -15,8 +15,8 @@ The simulation again requires that a channel is funded after the loss of the log
 
 **Not covered.** A funding from before the upgrade has no terms.
 
-**Still open.** If the reserve cannot pay an urgent claim, a watchtower can take an evicted funding's input although the wallet has another. The channel is then not funded, without a loss.
-A lease would be wrong, because that input may be the claim's only one. The selection should try it last, which was not attempted. The case `onchain/watchtower_double_spends_evicted_funding` is expected to fail.
+**Watchtowers.** If the reserve could not pay an urgent claim, a watchtower took an evicted funding's input although the wallet had another. It now selects those inputs last.
+A lease would be wrong, because that input may be the claim's only one. The case is `onchain/watchtower_double_spends_evicted_funding`.
 
 **Tests.** The cases `onchain/withdrawal_double_spends_evicted_funding`, `onchain/lost_log_forgets_funding`, `gateway/restart_releases_funding_inputs`,
 `gateway/sign_funding_ignores_reservation` and `onchain/funding_blocks_withdrawal_bump`.

@@ -25,8 +25,10 @@ pub(super) struct WaitingClaim {
     pub height: u32,
     /// The least input that pays its fee.
     pub input_sat: u64,
-    /// Its priority, if the reserve backs it and can also pay for an extra output.
+    /// Its priority, if the reserve backs it.
     pub split_priority: Option<ClaimPriority>,
+    /// Whether an extra output would lower its feerate.
+    pub is_capped: bool,
 }
 
 /// The transactions that found no fee input.
@@ -95,12 +97,26 @@ impl OutputShortage {
         min_forward_sat: u64,
         list_values_sat: impl FnOnce() -> Vec<u64>,
     ) -> Option<u64> {
+        self.find_backlog(min_forward_sat, |claim| !claim.is_capped, list_values_sat)
+    }
+
+    /// Tells whether there is a backlog, if capped claims count too.
+    pub fn has_backlog(&self, list_values_sat: impl FnOnce() -> Vec<u64>) -> bool {
+        self.find_backlog(0, |_| true, list_values_sat).is_some()
+    }
+
+    fn find_backlog(
+        &self,
+        min_forward_sat: u64,
+        is_counted: impl Fn(&WaitingClaim) -> bool,
+        list_values_sat: impl FnOnce() -> Vec<u64>,
+    ) -> Option<u64> {
         let values_sat = LazyCell::new(list_values_sat);
         let count_outputs = |input_sat| {
             values_sat.len() - values_sat.partition_point(|value_sat| *value_sat < input_sat)
         };
         let mut claims = Vec::from_iter(self.waiting.values().filter_map(|claim| {
-            let priority = claim.split_priority?;
+            let priority = claim.split_priority.filter(|_| is_counted(claim))?;
             (priority.last_height > self.height && count_outputs(claim.input_sat) > 0)
                 .then_some((priority, claim.input_sat))
         }));
@@ -190,6 +206,7 @@ mod tests {
             height: 7,
             input_sat: 5_000,
             split_priority: Some(ClaimPriority::new(Some(last_height), 100_000)),
+            is_capped: false,
         };
         for vout in 0..claim_count {
             shortage.record_attempt(

@@ -67,6 +67,8 @@ struct Pool {
     /// The change of the transactions that this process broadcast at the current height.
     unconfirmed: BTreeMap<OutPoint, Change>,
     leased: BTreeSet<OutPoint>,
+    /// The inputs of another process's fundings, which are selected only if no other output suffices.
+    funding_inputs: BTreeSet<OutPoint>,
     /// The total of the confirmed outputs, whether in use or not.
     total_sat: u64,
     /// When `confirmed` last left out exactly the outputs that the mempool spends.
@@ -106,6 +108,7 @@ impl Coins {
             salt: follower.get_rpc().get_time(),
             unconfirmed: BTreeMap::new(),
             leased: BTreeSet::new(),
+            funding_inputs: BTreeSet::new(),
             total_sat: 0,
             synced_at: None,
         };
@@ -129,6 +132,11 @@ impl Coins {
             Vec::from_iter(self.list_outputs().iter().map(|(_, value)| value.to_sat()));
         values_sat.sort_unstable();
         values_sat
+    }
+
+    /// Has selection try `outpoints` last. A lease would deny them to a claim that has no other input.
+    pub fn set_funding_inputs(&self, outpoints: BTreeSet<OutPoint>) {
+        self.pool.lock().funding_inputs = outpoints;
     }
 
     /// Leases those of `inputs` that are not leased, without any check.
@@ -204,12 +212,13 @@ impl Coins {
     ) -> Option<(WalletInput, Option<Change>)> {
         let mut pool = self.pool.lock();
         pool.refresh(self);
-        let sufficient = pool
-            .confirmed
-            .range((value_sat, 0, OutPoint::null())..)
-            .next()
-            .copied()
-            .filter(|(value_sat, ..)| *value_sat <= max_input_sat);
+        let mut candidates = (pool.confirmed.range((value_sat, 0, OutPoint::null())..))
+            .take_while(|(value_sat, ..)| *value_sat <= max_input_sat);
+        let sufficient = (candidates.clone())
+            .find(|(.., outpoint)| !pool.funding_inputs.contains(outpoint))
+            .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, limit))
+            .or_else(|| candidates.next())
+            .copied();
         let largest = (pool.confirmed.iter()).rfind(|(value_sat, ..)| *value_sat <= max_input_sat);
         let confirmed = (sufficient.or(largest.copied()))
             .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, limit));

@@ -10,6 +10,8 @@ pub(super) const URGENT_BLOCKS: u32 = 12;
 pub(super) const MIN_URGENT_FACTOR: f64 = 1.5;
 /// Bounds what a replacement pays above a feerate that was too low.
 const MAX_FACTOR: f64 = 4.0;
+/// Bounds, relative to the estimate, the replacement of an attempt that paid less than the estimate.
+const MAX_ESTIMATE_FACTOR: f64 = 2.0;
 /// The age at which an attempt is forgotten.
 const BID_LIFETIME_BLOCKS: u32 = 144;
 
@@ -55,6 +57,16 @@ impl Escalation {
             min_factor,
             max_factor,
         })
+    }
+
+    /// Keeps the result near `estimate` if the attempt paid less, which explains its missed blocks.
+    pub fn with_estimate(mut self, estimate: FeeRate) -> Self {
+        if self.previous < estimate {
+            let ratio =
+                estimate.to_sat_per_kwu() as f64 / self.previous.to_sat_per_kwu().max(1) as f64;
+            self.max_factor = self.max_factor.min(MAX_ESTIMATE_FACTOR * ratio);
+        }
+        self
     }
 
     /// Tells whether the result can exceed `feerate`.

@@ -136,7 +136,7 @@ pub(super) fn compute_max_replaceable_fee_sat(terms: &ClaimCosts) -> u64 {
 }
 
 /// Returns the lowest fee at which a claim of `weight` replaces `evicted`. It pays for all that it
-/// evicts, `evicted_sat`, and exceeds the feerates of `evicted` and of its chunk.
+/// evicts, `evicted_sat`, and exceeds the feerate of the chunk of `evicted`, and before Core 31 its own.
 fn compute_eviction_fee_sat(
     evicted: &MempoolEntry,
     evicted_sat: u64,
@@ -159,7 +159,11 @@ fn compute_eviction_fee_sat(
             .map(|weight| scale_fee_sat(chunk, weight.next_multiple_of(4)));
         own_sat.saturating_add(parent_sat.saturating_sub(terms.parent_fee_sat))
     });
-    let same_feerate_sat = scale_fee_sat((evicted.fees.base, evicted.vsize), weight.div_ceil(4));
+    // From Core 31 only the chunk counts. An anchor spend alone can have many times its feerate.
+    let same_feerate_sat = match evicted.fees.chunk.and(evicted.chunk_weight) {
+        Some(_) => 0,
+        None => scale_fee_sat((evicted.fees.base, evicted.vsize), weight.div_ceil(4)),
+    };
     let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, weight + terms.parent_weight);
     (evicted_sat + increment_sat).max(same_feerate_sat.max(chunk_fee_sat).saturating_add(1))
 }
@@ -192,7 +196,7 @@ impl FeeTarget {
             .is_none_or(is_too_low))
         .then_some(Self {
             estimate,
-            escalation,
+            escalation: escalation.map(|escalation| escalation.with_estimate(estimate)),
             evicted: original.copied(),
             preempted: None,
             fee_parent: None,
@@ -349,6 +353,14 @@ mod tests {
             Some(1_190)
         );
         assert_eq!(compute_replacement_fee_sat(None, 101, None), None);
+    }
+
+    #[test]
+    fn replacement_of_an_attempt_below_the_estimate_pays_at_most_twice_that() {
+        assert_eq!(
+            compute_replacement_fee_sat(Some(11), 101, Some(102)),
+            Some(2_200)
+        );
     }
 
     /// A child of 100 vB raises the original's chunk to 50 sat/vB.

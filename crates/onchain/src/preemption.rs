@@ -30,6 +30,8 @@ const REQUEST_LIFETIME_BLOCKS: u32 = 3;
 /// after a bump request, or for [`BUMP_TIMEOUT_BLOCKS`], cannot pay more.
 const BUMP_TIMEOUT: Duration = Duration::from_secs(30);
 const BUMP_TIMEOUT_BLOCKS: u32 = 2;
+/// A lower bound on the part of its feerate that a capped claim keeps with two extra outputs.
+const MIN_SPLIT_FEERATE_PERCENT: u64 = 70;
 
 /// A mempool claim, withdrawal or payout that spends confirmed outputs of an account.
 #[derive(Clone)]
@@ -46,6 +48,19 @@ pub(super) struct InputHolder {
     pub change: Option<WalletInput>,
     /// The spend of its change.
     pub child_txid: Option<Txid>,
+    /// Whether it pays several outputs to the account.
+    pub is_split: bool,
+}
+
+impl InputHolder {
+    /// Tells whether it is a split that has missed no block at `height`, and that its extra outputs alone
+    /// may keep below `feerate`. A replacement would gain little, and would remove those outputs.
+    pub fn is_pending_split(&self, feerate: FeeRate, height: u32) -> bool {
+        self.is_split
+            && self.paid.height >= height
+            && self.paid.feerate.to_sat_per_kwu() * 100
+                >= feerate.to_sat_per_kwu() * MIN_SPLIT_FEERATE_PERCENT
+    }
 }
 
 /// The last read of one account's [`InputHolder`]s, with its time and height.
@@ -94,7 +109,7 @@ impl Broadcaster<'_> {
     }
 
     /// Returns `None` for a transaction that may be a funding or its child, whose txid must not change.
-    async fn read_holder(&self, account: Account, txid: Txid) -> Option<InputHolder> {
+    pub async fn read_holder(&self, account: Account, txid: Txid) -> Option<InputHolder> {
         let coins = self.wallet.get_coins(account);
         let transaction = find_transaction(self.rpc, txid).await?;
         let inputs = coins.list_inputs_of(&transaction);
@@ -130,7 +145,10 @@ impl Broadcaster<'_> {
             child_txid = child_txid.or(Some(spender));
             next_change = coins.find_change(&child);
         }
+        let outputs = transaction.output.iter();
+        let change_count = (outputs.filter(|output| output.script_pubkey == coins.script)).count();
         Some(InputHolder {
+            is_split: is_claim && change_count > 1,
             txid,
             entry,
             paid,

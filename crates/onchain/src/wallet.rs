@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use crate::budget::FeeBudget;
 use crate::change_split::OutputShortage;
 use crate::coins::{Coins, Lease, Unconfirmed};
-use crate::escalation::FeeAttempts;
 use crate::fee_lock::FeeLocker;
 use crate::fees::compute_fee_sat;
 use crate::{Backend, OnChainError};
@@ -48,8 +47,6 @@ pub struct Wallet {
     reserve_coins: Arc<Coins>,
     pub(super) fee_budget: FeeBudget,
     pub(super) fee_locker: FeeLocker,
-    /// The claims that this process has broadcast without limiting their fee to a replaceable one.
-    pub(super) unlimited_attempts: FeeAttempts,
     pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
 }
@@ -69,7 +66,6 @@ impl Wallet {
             fee_budget: FeeBudget::new(reserve_coins.clone(), follower.clone()),
             reserve_coins,
             follower,
-            unlimited_attempts: FeeAttempts::default(),
             output_shortage: Mutex::default(),
             funding_leases: Mutex::default(),
         }

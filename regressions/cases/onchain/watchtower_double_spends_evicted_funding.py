@@ -9,7 +9,6 @@ from onchain_harness import mine_until_confirmed, open_channels, run_check, star
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 
-EXPECTED_FAILURE = r"got: confirmed \[False\]"
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
 

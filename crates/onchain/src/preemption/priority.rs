@@ -128,6 +128,35 @@ impl ClaimPriorities {
             .filter_map(|outpoint| Some(table.entries.get(outpoint)?.0))
             .reduce(ClaimPriority::merge_priority)
     }
+
+    /// Tells whether the claim of `outpoints` may pay a fee that no other claim can replace. It must be
+    /// critical or at its `deadline`, and each other claim that is still in time must yield to it.
+    pub fn may_block_others(
+        &self,
+        outpoints: &[OutPoint],
+        deadline: Option<u32>,
+        height: u32,
+    ) -> bool {
+        let Some(own) = self.find_priority(outpoints) else {
+            return false;
+        };
+        let is_due =
+            own.is_critical(height) || deadline.is_some_and(|deadline| deadline <= height + 1);
+        let table = self.0.lock();
+        // The pass at `height` may not have reached every channel yet.
+        let mut others = (table.entries.iter()).filter(|(outpoint, (other, pass_height))| {
+            !outpoints.contains(outpoint)
+                && pass_height + 1 >= height
+                && other.last_height > height
+                && other.forward_sat > 0
+        });
+        is_due
+            && others.all(|(_, (other, _))| {
+                own.last_height > height
+                    && own.is_critical(height)
+                    && !other.has_precedence(own, height)
+            })
+    }
 }
 
 #[cfg(test)]
@@ -145,6 +174,40 @@ mod tests {
             has_missed_block: true,
         },
     ];
+
+    #[test]
+    fn only_a_due_claim_that_no_other_outranks_may_block_others() {
+        // The claim's deadline and last height, and the other claim with the height of its pass.
+        for (deadline, last_height, other, expected) in [
+            (102, 109, None, false),
+            (101, 108, None, true),
+            (101, 108, Some((116, 50, 100)), false),
+            (101, 108, Some((116, 50, 99)), false),
+            (101, 108, Some((116, 50, 98)), true),
+            (101, 108, Some((116, 0, 100)), true),
+            (101, 108, Some((100, 900, 100)), true),
+            (103, 103, Some((116, 900, 100)), true),
+            (103, 103, Some((103, 800, 100)), true),
+            (103, 103, Some((103, 900, 100)), false),
+            (103, 103, Some((102, 50, 100)), false),
+            (90, 90, None, true),
+            (90, 90, Some((116, 50, 100)), false),
+        ] {
+            let priorities = ClaimPriorities::default();
+            let outpoints = [0, 1].map(|vout| OutPoint {
+                vout,
+                ..OutPoint::null()
+            });
+            let own = ClaimPriority::new(Some(last_height), 800);
+            priorities.record_priority(outpoints[0], own, HEIGHT);
+            if let Some((last_height, forward_sat, pass_height)) = other {
+                let priority = ClaimPriority::new(Some(last_height), forward_sat);
+                priorities.record_priority(outpoints[1], priority, pass_height);
+            }
+            let actual = priorities.may_block_others(&outpoints[..1], Some(deadline), HEIGHT);
+            assert_eq!(actual, expected, "claim {own:?}, other {other:?}");
+        }
+    }
 
     #[test]
     fn replacement_follows_deadlines_and_forward_totals() {

@@ -51,37 +51,42 @@ impl RpcClient {
             #[serde(default, with = "as_btc::opt")]
             feerate: Option<Amount>,
         }
+        let results = futures::join!(
+            self.call_optional::<Estimate>("estimatesmartfee", json!([block_count.clamp(1, 1008)])),
+            self.get_min_feerate(),
+        );
+        match results {
+            (Err(error), Err(_)) => Err(error),
+            (estimate, minimum) => Ok(FeeEstimate {
+                estimate: estimate
+                    .ok()
+                    .and_then(|estimate| estimate.feerate)
+                    .map(convert_feerate),
+                minimum: minimum.unwrap_or(FeeRate::BROADCAST_MIN),
+            }),
+        }
+    }
+
+    /// Returns the lowest feerate that the mempool accepts (`getmempoolinfo`).
+    pub async fn get_min_feerate(&self) -> Result<FeeRate, RpcError> {
         #[derive(Deserialize)]
         struct Mempool {
             #[serde(with = "as_btc")]
             mempoolminfee: Amount,
         }
-        let results = futures::join!(
-            self.call_optional::<Estimate>("estimatesmartfee", json!([block_count.clamp(1, 1008)])),
-            self.call_optional::<Mempool>("getmempoolinfo", json!([])),
-        );
-        // Core 31 reports feerates down to 0.1 sat/vB, which older nodes do not relay.
-        let convert = |per_kvb: Amount| {
-            FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)).max(FeeRate::BROADCAST_MIN)
-        };
-        match results {
-            (Err(error), Err(_)) => Err(error),
-            (estimate, mempool) => Ok(FeeEstimate {
-                estimate: estimate
-                    .ok()
-                    .and_then(|estimate| estimate.feerate)
-                    .map(convert),
-                minimum: mempool.map_or(FeeRate::BROADCAST_MIN, |mempool| {
-                    convert(mempool.mempoolminfee)
-                }),
-            }),
-        }
+        let mempool: Mempool = self.call_optional("getmempoolinfo", json!([])).await?;
+        Ok(convert_feerate(mempool.mempoolminfee))
     }
 
     /// Returns [`FeeEstimate::get_feerate`] for `block_count` blocks.
     pub async fn estimate_feerate(&self, block_count: u32) -> Result<FeeRate, RpcError> {
         Ok(self.get_fee_estimate(block_count).await?.get_feerate())
     }
+}
+
+/// Core 31 reports feerates down to 0.1 sat/vB, which older nodes do not relay.
+fn convert_feerate(per_kvb: Amount) -> FeeRate {
+    FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)).max(FeeRate::BROADCAST_MIN)
 }
 
 /// Keeps a follower's estimate for the next block current until the future is dropped.

@@ -2,21 +2,28 @@
 //! because a pin hides a commitment or a preimage from a process that cannot find its transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
-use bitcoin::{OutPoint, Transaction, Txid, consensus::encode::deserialize_hex};
+use bitcoin::{OutPoint, Txid};
 use futures::future::join_all;
 use serde_json::json;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{RpcClient, RpcError, error_code};
 
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
+/// The most transactions that a caller waits for. More are read in the background.
+const MAX_AWAITED_READ_COUNT: usize = 2_000;
+/// How long an unused index is kept, so that intermittent failures share one read of the mempool.
+const INDEX_LIFETIME: Duration = Duration::from_secs(600);
 
-/// Empty unless the last `gettxspendingprevout` has failed.
+/// Empty unless `gettxspendingprevout` has failed within [`INDEX_LIFETIME`].
 #[derive(Debug, Default)]
 pub(crate) struct MempoolIndex {
     started_refresh_count: AtomicU64,
+    /// Whether a background task has taken the contents.
+    is_loading: AtomicBool,
     contents: Mutex<IndexContents>,
 }
 
@@ -26,6 +33,7 @@ struct IndexContents {
     spenders: BTreeMap<OutPoint, Txid>,
     /// Whether the last refresh has read every transaction.
     is_complete: bool,
+    refreshed_at: Option<Instant>,
 }
 
 impl RpcClient {
@@ -35,10 +43,13 @@ impl RpcClient {
         outpoints: &[OutPoint],
     ) -> Result<Vec<Option<Txid>>, RpcError> {
         let index = &self.mempool_index;
-        let result = self.query_mempool_spenders(outpoints).await;
+        let mut result = self.query_mempool_spenders(outpoints).await;
+        if result.is_err() {
+            result = self.query_mempool_spenders(outpoints).await;
+        }
         if result.is_ok() {
-            if !outpoints.is_empty()
-                && let Ok(mut contents) = index.contents.try_lock()
+            if let Ok(mut contents) = index.contents.try_lock()
+                && (contents.refreshed_at).is_some_and(|time| time.elapsed() > INDEX_LIFETIME)
             {
                 *contents = IndexContents::default();
             }
@@ -47,12 +58,23 @@ impl RpcClient {
         // All calls that wait for the lock share one refresh, which starts after each of them.
         let refresh_count = index.started_refresh_count.load(Ordering::SeqCst);
         let mut contents = index.contents.lock().await;
-        if (index.started_refresh_count).fetch_max(refresh_count + 1, Ordering::SeqCst)
-            == refresh_count
+        if !index.is_loading.load(Ordering::SeqCst)
+            && (index.started_refresh_count).fetch_max(refresh_count + 1, Ordering::SeqCst)
+                == refresh_count
         {
             // The caller may drop this future during the refresh.
-            contents.is_complete = false;
-            contents.is_complete = contents.refresh_spenders(self).await.is_ok();
+            (contents.is_complete, contents.refreshed_at) = (false, Some(Instant::now()));
+            match contents.refresh_txids(self).await {
+                Ok(new_txids) if new_txids.len() > MAX_AWAITED_READ_COUNT => {
+                    index.is_loading.store(true, Ordering::SeqCst);
+                    let contents = std::mem::take(&mut *contents);
+                    tokio::spawn(self.clone().load_index(contents, new_txids));
+                }
+                Ok(new_txids) => {
+                    contents.is_complete = contents.read_spenders(self, &new_txids).await.is_ok()
+                }
+                Err(_) => {}
+            }
         }
         let find_spender = |outpoint| contents.spenders.get(outpoint).copied();
         match contents.is_complete {
@@ -60,23 +82,34 @@ impl RpcClient {
             false => result,
         }
     }
+
+    /// Adds `new_txids` to `contents`, and returns those to the index. The next refresh completes them.
+    async fn load_index(self, mut contents: IndexContents, new_txids: Vec<Txid>) {
+        if let Err(error) = contents.read_spenders(&self, &new_txids).await {
+            tracing::debug!(%error, "cannot read the mempool's transactions");
+        }
+        *self.mempool_index.contents.lock().await = contents;
+        (self.mempool_index.is_loading).store(false, Ordering::SeqCst);
+    }
 }
 
 impl IndexContents {
-    /// Reads the transactions that are new since the last call (`getrawmempool` and `getrawtransaction`).
-    async fn refresh_spenders(&mut self, rpc: &RpcClient) -> Result<(), RpcError> {
+    /// Removes the transactions that have left the mempool, and returns its unread ones (`getrawmempool`).
+    async fn refresh_txids(&mut self, rpc: &RpcClient) -> Result<Vec<Txid>, RpcError> {
         let txids: BTreeSet<Txid> = rpc.call_optional("getrawmempool", json!([])).await?;
         self.txids.retain(|txid| txids.contains(txid));
         self.spenders.retain(|_, txid| txids.contains(txid));
-        let new_txids = Vec::from_iter(txids.difference(&self.txids).copied());
+        Ok(txids.difference(&self.txids).copied().collect())
+    }
+
+    async fn read_spenders(&mut self, rpc: &RpcClient, new_txids: &[Txid]) -> Result<(), RpcError> {
         for chunk in new_txids.chunks(MAX_CONCURRENT_READ_COUNT) {
-            let reads = (chunk.iter())
-                .map(|txid| rpc.call_optional::<String>("getrawtransaction", json!([txid, false])));
+            let reads = chunk.iter().map(|txid| rpc.get_transaction(*txid));
             for (&txid, result) in chunk.iter().zip(join_all(Vec::from_iter(reads)).await) {
-                let transaction: Transaction = match result {
+                let transaction = match result {
                     // It has left the mempool.
                     Err(error) if error.get_code() == Some(error_code::NOT_FOUND) => continue,
-                    result => deserialize_hex(&result?).map_err(RpcError::from_malformed)?,
+                    result => result?,
                 };
                 let inputs = transaction.input.iter();
                 (self.spenders).extend(inputs.map(|input| (input.previous_output, txid)));

@@ -112,6 +112,20 @@ impl MempoolEntry {
     }
 }
 
+/// The verbose result of `getrawtransaction`.
+#[derive(Deserialize)]
+struct Location {
+    blockhash: Option<BlockHash>,
+    confirmations: Option<u32>,
+}
+
+impl Location {
+    /// `txindex` keeps the transactions of disconnected blocks, with 0 confirmations.
+    fn get_block_hash(&self) -> Option<BlockHash> {
+        self.blockhash.filter(|_| self.confirmations != Some(0))
+    }
+}
+
 /// The unspent outputs of some scripts, as of the block `tip_hash`.
 pub(crate) struct ScriptScan {
     pub tip_height: u32,
@@ -139,7 +153,7 @@ impl RpcClient {
             version: u32,
         }
         Ok(self
-            .call::<Info>("getnetworkinfo", json!([]))
+            .call_optional::<Info>("getnetworkinfo", json!([]))
             .await?
             .version)
     }
@@ -215,10 +229,7 @@ impl RpcClient {
             tip_hash: entry.bestblock,
         };
         let results: Vec<Result<Option<Entry>, _>> = match outpoints {
-            [outpoint] => vec![
-                self.call_coalesced("gettxout", build_params(outpoint))
-                    .await,
-            ],
+            [outpoint] => vec![self.call_optional("gettxout", build_params(outpoint)).await],
             _ => {
                 self.call_batch(
                     "gettxout",
@@ -253,11 +264,6 @@ impl RpcClient {
         txids: &[Txid],
     ) -> Vec<Result<Option<u32>, RpcError>> {
         #[derive(Deserialize)]
-        struct Location {
-            blockhash: Option<BlockHash>,
-            confirmations: Option<u32>,
-        }
-        #[derive(Deserialize)]
         struct Header {
             height: u32,
         }
@@ -265,20 +271,13 @@ impl RpcClient {
         let locations = self
             .call_batch::<Location>("getrawtransaction", &params)
             .await;
-        let hashes = Vec::from_iter(locations.into_iter().map(|location| {
-            match location {
-                // `txindex` keeps the transactions of disconnected blocks, with 0 confirmations.
-                Ok(location) => Ok(location
-                    .blockhash
-                    .filter(|_| location.confirmations != Some(0))),
-                Err(RpcError::Rejected {
-                    code: error_code::NOT_FOUND,
-                    message,
-                }) if (UNCONFIRMED_MESSAGES.iter()).any(|start| message.starts_with(start)) => {
-                    Ok(None)
-                }
-                Err(error) => Err(error),
-            }
+        let hashes = Vec::from_iter(locations.into_iter().map(|location| match location {
+            Ok(location) => Ok(location.get_block_hash()),
+            Err(RpcError::Rejected {
+                code: error_code::NOT_FOUND,
+                message,
+            }) if (UNCONFIRMED_MESSAGES.iter()).any(|start| message.starts_with(start)) => Ok(None),
+            Err(error) => Err(error),
         }));
         let params = Vec::from_iter(hashes.iter().flatten().flatten().map(|hash| json!([hash])));
         let mut headers = (self.call_batch::<Header>("getblockheader", &params).await).into_iter();
@@ -287,6 +286,14 @@ impl RpcClient {
             Ok(header.map(|header| header.height))
         };
         hashes.into_iter().map(get_height).collect()
+    }
+
+    /// Tells whether the transaction index has `txid` in the best chain (`getrawtransaction`).
+    pub(crate) async fn is_confirmed(&self, txid: Txid) -> bool {
+        (self
+            .call_optional::<Location>("getrawtransaction", json!([txid, true]))
+            .await)
+            .is_ok_and(|location| location.get_block_hash().is_some())
     }
 
     /// Returns, for each outpoint, the mempool transaction that spends it
@@ -338,7 +345,9 @@ impl RpcClient {
 
     /// Returns the mempool or confirmed transaction `txid` (`getrawtransaction`).
     pub async fn get_transaction(&self, txid: Txid) -> Result<Transaction, RpcError> {
-        let encoded: String = self.call("getrawtransaction", json!([txid, false])).await?;
+        let encoded: String = self
+            .call_optional("getrawtransaction", json!([txid, false]))
+            .await?;
         deserialize_hex(&encoded).map_err(RpcError::from_malformed)
     }
 

@@ -229,17 +229,27 @@ impl RpcClient {
         method: &'static str,
         params: Value,
     ) -> Result<T, RpcError> {
+        self.call_with_probe(method, params.clone(), params).await
+    }
+
+    /// Like [`Self::call_optional`], for a call that must not be repeated: its probe has `probe_params`.
+    pub(crate) async fn call_with_probe<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+        probe_params: Value,
+    ) -> Result<T, RpcError> {
         let queue = self.get_queue(method);
         if let Some(call_count) = &mut *queue.skipped_call_count.lock() {
             *call_count += 1;
             return Err(RpcError::Unreachable(format!("{method} times out")));
         }
         let started_at = Instant::now();
-        let result = self.call_coalesced(method, params.clone()).await;
+        let result = self.call_coalesced(method, params).await;
         if has_timed_out(&result, started_at)
             && queue.skipped_call_count.lock().replace(1).is_none()
         {
-            tokio::spawn(self.clone().probe_method(method, params, queue));
+            tokio::spawn(self.clone().probe_method(method, probe_params, queue));
         }
         result
     }

@@ -41,7 +41,7 @@ impl Broadcaster<'_> {
     }
 
     /// Counts a claim of `outpoints` that failed with `error` as an attempt, if the mempool may have
-    /// rejected it for a conflict of unknown fee. Escalation then finds that fee.
+    /// rejected it for an unknown minimum feerate or a conflict of unknown fee. Escalation then finds that fee.
     pub async fn record_rejection(
         &self,
         error: &OnChainError,
@@ -56,7 +56,9 @@ impl Broadcaster<'_> {
         {
             return;
         }
-        if let Ok(spenders) = self.rpc.get_mempool_spenders(outpoints).await {
+        if self.rpc.get_min_feerate().await.is_ok()
+            && let Ok(spenders) = self.rpc.get_mempool_spenders(outpoints).await
+        {
             let spender = spenders.into_iter().flatten().next();
             if spender.is_none() || find_entry(self.rpc, spender).await.is_some() {
                 return;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{TxOut, Txid};
+use bitcoin::{Transaction, Txid};
 use lnquorum_protocol::spend::Account;
 use parking_lot::Mutex;
 
@@ -33,15 +33,22 @@ impl Broadcaster<'_> {
     /// Submits `txid`, which has waited in the mempool since `entry_height`, again if that is due.
     /// A claim of the peer is left alone; `is_close` tells that `txid` spends the funding output.
     pub async fn repeat_relay(&self, txid: Txid, entry_height: u32, is_close: bool) {
-        let scripts = Account::ALL.map(|account| self.backend.get_cluster().get_script(account));
-        let pays_cluster = |output: &TxOut| scripts.contains(&&output.script_pubkey);
         if self.height.saturating_sub(entry_height) >= RELAY_INTERVAL_BLOCKS
             && (self.fee_estimator.relay_heights).try_record_relay(txid, self.height)
             && let Some(transaction) = find_transaction(self.rpc, txid).await
-            && (is_close || transaction.output.iter().all(pays_cluster))
+            && (is_close || self.involves_account(&transaction))
             && let Err(error) = self.rpc.send_transaction(&transaction).await
         {
             tracing::debug!(%txid, %error, "cannot announce a transaction again");
         }
+    }
+
+    /// Tells whether `transaction` pays or spends the wallet or the reserve, as each claim of ours does.
+    fn involves_account(&self, transaction: &Transaction) -> bool {
+        Account::ALL.into_iter().any(|account| {
+            let coins = self.wallet.get_coins(account);
+            (transaction.output.iter()).any(|output| output.script_pubkey == coins.script)
+                || !coins.list_inputs_of(transaction).is_empty()
+        })
     }
 }

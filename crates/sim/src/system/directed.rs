@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bitcoin::FeeRate;
 use lnquorum_channel::Side;
 use lnquorum_node::control::Request;
 use lnquorum_protocol::PAYMENT_SLOT;
+use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{
     ChannelAction, Command, CommitmentChoice, ConnectionAction, HtlcChange, Resolution,
 };
@@ -56,6 +58,15 @@ pub enum DirectedRun {
         /// Without a watchtower, the node is the only defender.
         has_watchtower: bool,
     },
+    /// A paid forward must be claimed on the ledger while one bitcoind method fails for every process.
+    FailingMethod {
+        /// The name of the method.
+        method: &'static str,
+        /// Whether its calls time out. Otherwise they return an error.
+        is_hanging: bool,
+        /// Whether the peer's commitment confirms. Otherwise the peer stays offline.
+        does_peer_close: bool,
+    },
 }
 
 impl System {
@@ -102,6 +113,14 @@ impl System {
             }
             DirectedRun::PeerCommitmentReplacesOurs { has_watchtower } => {
                 self.replace_our_commitment(has_watchtower).await
+            }
+            DirectedRun::FailingMethod {
+                method,
+                is_hanging,
+                does_peer_close,
+            } => {
+                self.claim_without_method(method, is_hanging, does_peer_close)
+                    .await
             }
         }
     }
@@ -330,6 +349,49 @@ impl System {
         simulation
             .funds
             .check_balance(i64::MIN, &[], urgent_heights)
+    }
+
+    /// The ledger has no estimate, and its mempool and its miners require more than the fallback feerate.
+    async fn claim_without_method(
+        &self,
+        method: &str,
+        is_hanging: bool,
+        does_peer_close: bool,
+    ) -> Result<(), Violation> {
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+        let payment_id = self.send_fixed_forward(300_000, Resolution::Hold);
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Added)
+            .await?;
+        self.peers
+            .control_connection(0, ConnectionAction::GoOffline);
+        sleep(PROPOSAL_TIME).await;
+        self.fulfill_held_forward(payment_id);
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Fulfilled)
+            .await?;
+        sleep(SETTLING_TIME).await;
+        simulation.is_close_allowed.set(true);
+        ledger.mine(self.payments.borrow()[0].cltv_expiry - 20 - ledger.get_height());
+        if does_peer_close {
+            let action = ChannelAction::Broadcast(CommitmentChoice::Latest);
+            self.peers.send_action(self.list_channels()[0].id, action);
+            sleep(PROPOSAL_TIME).await;
+            ledger.mine(1);
+        }
+        let behavior = Behavior {
+            lacks_estimate: true,
+            mining_sat_per_vb: 25,
+            ..Behavior::default()
+        };
+        ledger.set_min_feerate(FeeRate::from_sat_per_kwu(25 * 250));
+        ledger.set_behavior(match is_hanging {
+            true => behavior.with_delay(method, 3_000_000),
+            false => behavior.with_error(method, -32603, "Internal error"),
+        });
+        // The remaining blocks take 80 s, so each process can afford only one timeout of 30 s.
+        Property::Balance.require(
+            self.list_unclaimed_forwards(&[payment_id]).await.is_empty(),
+            format_args!("the paid forward is not claimed by its expiry"),
+        )
     }
 
     async fn replace_our_commitment(&self, has_watchtower: bool) -> Result<(), Violation> {

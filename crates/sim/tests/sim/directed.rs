@@ -93,3 +93,59 @@ fn forward_is_claimed_on_a_peer_commitment_that_replaces_ours_even_without_a_wat
 fn missed_blocks_far_from_the_deadline_raise_no_fee() {
     check_run(DirectedRun::EarlyCensorship);
 }
+
+/// Every method that the product calls, except `getblockchaininfo`, `getblockhash` and `getblock`,
+/// without which no process has a view. Only a close by us needs `submitpackage`.
+const DISPENSABLE_METHODS: [&str; 13] = [
+    "estimatesmartfee",
+    "getblockheader",
+    "getmempoolentry",
+    "getmempoolinfo",
+    "getnetworkinfo",
+    "getrawmempool",
+    "getrawtransaction",
+    "gettxout",
+    "gettxspendingprevout",
+    "scantxoutset",
+    "sendrawtransaction",
+    "submitpackage",
+    "waitforblockheight",
+];
+
+fn check_failing_methods(is_hanging: bool, does_peer_close: bool) {
+    let find_violation = |method| {
+        let run = DirectedRun::FailingMethod {
+            method,
+            is_hanging,
+            does_peer_close,
+        };
+        Some(format!(
+            "{method}: {}",
+            run_directed_seed(run, 0).violation?
+        ))
+    };
+    let methods = (DISPENSABLE_METHODS.into_iter())
+        .filter(|method| does_peer_close || *method != "submitpackage");
+    let violations = Vec::from_iter(methods.filter_map(find_violation));
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
+#[test]
+fn failing_method_blocks_no_claim_on_our_commitment() {
+    check_failing_methods(false, false);
+}
+
+#[test]
+fn failing_method_blocks_no_claim_on_the_peer_commitment() {
+    check_failing_methods(false, true);
+}
+
+#[test]
+fn hanging_method_blocks_no_claim_on_our_commitment() {
+    check_failing_methods(true, false);
+}
+
+#[test]
+fn hanging_method_blocks_no_claim_on_the_peer_commitment() {
+    check_failing_methods(true, true);
+}

@@ -99,6 +99,7 @@ impl Console {
     pub fn check_proposal(&self, file: &ProposalFile, now_s: u64) -> Result<(), ApprovalError> {
         file.verify(&self.cluster)?;
         file.check_expiry(now_s)?;
+        file.check_amendment_capacity(&self.cluster)?;
         if !file
             .get_required_devices(&self.cluster)
             .contains(self.device)

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{DeviceSet, Digest};
 use lnquorum_protocol::spend::{Account, MAX_SPEND_INPUT_COUNT};
 use lnquorum_protocol::{
-    Act, Approval, Cluster, MAX_WITHDRAWAL_INPUT_COUNT, ManifestError, PAYMENT_SLOT, Proposal,
-    Refusal, Settings, Withdrawal,
+    Act, Approval, Cluster, MAX_AMENDMENTS_BYTES, MAX_WITHDRAWAL_INPUT_COUNT, ManifestError,
+    PAYMENT_SLOT, Proposal, Refusal, Settings, Withdrawal, check_size,
 };
 
 use crate::file::Record;
@@ -22,6 +22,10 @@ use crate::{Name, SetupError};
 pub const MAX_PROPOSAL_LIFETIME_S: u64 = 7 * 24 * 3600;
 
 const MAX_ROLE_KEY_COUNT: usize = 32;
+/// The part of [`MAX_AMENDMENTS_BYTES`] that only amendments which revoke a key or resume can use.
+const RESERVED_AMENDMENT_BYTES: usize = 1 << 20;
+/// An upper bound on the encoding of an approval's votes.
+const MAX_VOTES_BYTES: usize = 8 << 10;
 
 /// A proposal and its signatures so far. It holds no secret.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -101,6 +105,7 @@ impl ProposalFile {
             approval: Approval::new(proposal),
         };
         file.verify(cluster)?;
+        file.check_amendment_capacity(cluster)?;
         Ok(file)
     }
 
@@ -147,6 +152,31 @@ impl ProposalFile {
             ));
         }
         validate_act(cluster, &base, &proposal.act).map_err(ApprovalError::Invalid)
+    }
+
+    /// Requires that the voters have capacity for the act of a verified file, if it is an amendment,
+    /// and for later replacements of a stolen key. An approved one would reserve its version.
+    pub(crate) fn check_amendment_capacity(&self, cluster: &Cluster) -> Result<(), ApprovalError> {
+        let Act::Amend(settings) = self.act() else {
+            return Ok(());
+        };
+        let base = match self.amendments.last().map(|last| &last.proposal.act) {
+            Some(Act::Amend(base)) => base,
+            _ => &cluster.manifest().settings,
+        };
+        let revokes_key = base.node_key != settings.node_key
+            || (base.watchtower_keys.iter()).any(|key| !settings.watchtower_keys.contains(key))
+            || (base.operator_keys.iter()).any(|key| !settings.operator_keys.contains(key));
+        let (name, reserved_bytes) = match revokes_key || (base.suspended && !settings.suspended) {
+            true => ("list of all amendments", 0),
+            false => (
+                "list of all amendments, with one that neither revokes a key nor resumes,",
+                RESERVED_AMENDMENT_BYTES,
+            ),
+        };
+        let amendments = (&self.amendments, &self.approval.proposal);
+        let limit_bytes = MAX_AMENDMENTS_BYTES - MAX_VOTES_BYTES - reserved_bytes;
+        Ok(check_size(name, &amendments, limit_bytes)?)
     }
 
     /// Returns the devices that can approve: those that a recovery names, or else all.

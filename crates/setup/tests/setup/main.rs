@@ -5,10 +5,14 @@ use std::fmt::Debug;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bitcoin::Network;
 use lnquorum_crypto::Threshold;
 use lnquorum_ledger::RpcConfig;
+use lnquorum_protocol::{
+    Act, Approval, MAX_AMENDMENTS_BYTES, Proposal, Settings, count_encoded_bytes,
+};
 use lnquorum_setup::*;
 use tempfile::TempDir;
 
@@ -354,4 +358,64 @@ fn repeated_write_erases_only_the_temporary_copies_of_its_secret_file() {
     create_backup(&hosts.get_path("device1"), &backup_path).unwrap();
     assert_eq!(copies.map(|path| path.exists()), [false; 3]);
     assert!(unrelated_path.exists());
+}
+
+/// Each amendment before the proposed one is signed directly, and the first has the padding.
+#[test]
+fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
+    let hosts = Hosts::set_up();
+    let consoles = ["device0", "device1"].map(|name| Console::open(&hosts.get_path(name)).unwrap());
+    let (cluster, now_s) = (consoles[0].cluster(), get_unix_time_s());
+    let base = &cluster.manifest().settings;
+    let build_approval = |version, edit: &dyn Fn(&mut Settings)| {
+        let mut settings = Settings {
+            version,
+            suspended: true,
+            ..base.clone()
+        };
+        edit(&mut settings);
+        Approval::new(Proposal {
+            expires_at_s: now_s + 60,
+            act: Act::Amend(settings),
+        })
+    };
+    let is_approved = |used_bytes: usize, edit: &dyn Fn(&mut Settings)| {
+        let padding = vec![base.node_key; used_bytes / count_encoded_bytes(&base.node_key)];
+        let mut amendments = [
+            build_approval(1, &|settings| settings.operator_keys = padding.clone()),
+            build_approval(2, &|_| {}),
+        ];
+        for (device, console) in (0..).zip(&consoles) {
+            for amendment in &mut amendments {
+                amendment.add_vote(cluster, device, &console.directory().identity);
+            }
+        }
+        let file = ProposalFile {
+            cluster_id: *cluster.id(),
+            amendments: amendments.map(Arc::new).into(),
+            approval: build_approval(3, edit),
+        };
+        let result = consoles[0].check_proposal(&file, now_s);
+        let proposed = ProposalFile::new(cluster, file.approval.proposal, file.amendments);
+        assert_eq!(proposed.is_ok(), result.is_ok());
+        let check_error = |error: &ApprovalError| {
+            assert!(error.to_string().contains("all amendments"), "{error}");
+        };
+        result.inspect_err(check_error).is_ok()
+    };
+    let other_hosts = Hosts::set_up();
+    let other_console = Console::open(&other_hosts.get_path("device0")).unwrap();
+    let new_key = other_console.cluster().manifest().settings.node_key;
+    for (used_bytes, expected) in [
+        (2 << 20, [true, true, true]),
+        (3 << 20, [false, true, true]),
+        (MAX_AMENDMENTS_BYTES - 1_000, [false, false, false]),
+    ] {
+        let actual = [
+            is_approved(used_bytes, &|settings| settings.operator_keys.push(new_key)),
+            is_approved(used_bytes, &|settings| settings.node_key = new_key),
+            is_approved(used_bytes, &|settings| settings.suspended = false),
+        ];
+        assert_eq!(actual, expected, "after {used_bytes} bytes");
+    }
 }

@@ -119,3 +119,81 @@ impl IndexContents {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bitcoin::hashes::Hash;
+    use futures::future::BoxFuture;
+    use serde::Deserialize;
+    use serde_json::Value;
+
+    use super::*;
+    use crate::RpcTransport;
+
+    const TRANSACTION_COUNT: u64 = 5_000;
+
+    /// Has a large mempool, in which each transaction spends output 0 of its own txid. A request takes 1 s.
+    #[derive(Debug, Default)]
+    struct LargeMempool {
+        is_query_working: AtomicBool,
+        read_count: AtomicU64,
+    }
+
+    fn build_txid(index: u64) -> Txid {
+        Txid::hash(&index.to_be_bytes())
+    }
+
+    impl LargeMempool {
+        fn answer_call(&self, call: &Value) -> Value {
+            let result = match call["method"].as_str().unwrap() {
+                "getrawmempool" => json!(Vec::from_iter((0..TRANSACTION_COUNT).map(build_txid))),
+                "getrawtransaction" => {
+                    self.read_count.fetch_add(1, Ordering::SeqCst);
+                    let txid = Txid::deserialize(&call["params"][0]).unwrap();
+                    let (txid, zeros) = (hex::encode(txid), "00".repeat(8));
+                    json!(format!(
+                        "0200000001{txid}0000000000ffffffff01{zeros}015100000000"
+                    ))
+                }
+                _ if self.is_query_working.load(Ordering::SeqCst) => call["params"][0].clone(),
+                _ => return json!({"id": call["id"], "error": {"code": -32603, "message": ""}}),
+            };
+            json!({"id": call["id"], "result": result})
+        }
+    }
+
+    impl RpcTransport for LargeMempool {
+        fn exchange(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
+            Box::pin(async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let calls: Vec<Value> = serde_json::from_slice(&request).unwrap();
+                let responses = Value::from_iter(calls.iter().map(|call| self.answer_call(call)));
+                Ok(responses.to_string().into_bytes())
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_mempool_is_read_once_and_delays_no_caller() {
+        let server = Arc::new(LargeMempool::default());
+        let rpc = RpcClient::with_transport(server.clone());
+        let outpoints = [OutPoint::new(build_txid(0), 0)];
+        let find_spender = async || {
+            let spenders = rpc.get_mempool_spenders(&outpoints);
+            let result = tokio::time::timeout(Duration::from_secs(5), spenders).await;
+            result.unwrap().ok().map(|spenders| spenders[0])
+        };
+        for _ in 0..2 {
+            assert_eq!(find_spender().await, None);
+        }
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        for is_query_working in [false, true, false] {
+            (server.is_query_working).store(is_query_working, Ordering::SeqCst);
+            let expected = (!is_query_working).then(|| build_txid(0));
+            assert_eq!(find_spender().await, Some(expected));
+        }
+        assert_eq!(server.read_count.load(Ordering::SeqCst), TRANSACTION_COUNT);
+    }
+}

@@ -375,13 +375,13 @@ fn has_timed_out<T>(result: &Result<T, RpcError>, started_at: Instant) -> bool {
 mod tests {
     use super::*;
 
-    /// Never answers a request that contains `estimatesmartfee`.
+    /// Never answers a request that contains this method.
     #[derive(Debug)]
-    struct HangingTransport;
+    struct HangingTransport(&'static str);
 
     impl RpcTransport for HangingTransport {
         fn exchange(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
-            match String::from_utf8_lossy(&request).contains("estimatesmartfee") {
+            match String::from_utf8_lossy(&request).contains(self.0) {
                 true => Box::pin(std::future::pending()),
                 // A request decodes as a response with its id and a null result.
                 false => Box::pin(std::future::ready(Ok(request))),
@@ -390,8 +390,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn hanging_transaction_read_delays_only_its_first_caller() {
+        let rpc = RpcClient::with_transport(Arc::new(HangingTransport("getrawtransaction")));
+        let started_at = Instant::now();
+        for _ in 0..3 {
+            let txid = bitcoin::OutPoint::null().txid;
+            assert!(rpc.get_transaction(txid).await.is_err());
+        }
+        assert_eq!(started_at.elapsed(), REQUEST_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn hanging_method_delays_no_other_method() {
-        let rpc = RpcClient::with_transport(Arc::new(HangingTransport));
+        let rpc = RpcClient::with_transport(Arc::new(HangingTransport("estimatesmartfee")));
         for _ in 0..100 {
             let rpc = rpc.clone();
             tokio::spawn(async move { rpc.get_fee_estimate(1).await });

@@ -120,7 +120,13 @@ impl Broadcaster<'_> {
             result = self.rpc.send_transaction(commitment).await;
             let feerate = target.compute_feerate(&terms, 0);
             if terms.parent_fee_sat >= compute_fee_sat(feerate, terms.parent_weight) {
-                return Ok(result?);
+                let result = result.map_err(OnChainError::from);
+                if let Err(error) = &result {
+                    // The attempt has the commitment's own feerate.
+                    let fee_sat = terms.parent_fee_sat * terms.weight / terms.parent_weight.max(1);
+                    (self.record_rejection(error, &contested, &terms, 0, fee_sat)).await;
+                }
+                return result;
             }
         }
         // Before a deadline any rise is worth a try. Without one, only the estimate is.

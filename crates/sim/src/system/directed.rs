@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bitcoin::FeeRate;
-use lnquorum_channel::Side;
+use lnquorum_channel::{CommitmentFormat, Side};
 use lnquorum_node::control::Request;
 use lnquorum_protocol::PAYMENT_SLOT;
 use lnquorum_testkit::ledger::Behavior;
@@ -66,6 +66,10 @@ pub enum DirectedRun {
         is_hanging: bool,
         /// Whether the peer's commitment confirms. Otherwise the peer stays offline.
         does_peer_close: bool,
+        /// The format of all channels.
+        format: CommitmentFormat,
+        /// What `estimatesmartfee` reports, if anything.
+        estimate_sat_per_vb: Option<u32>,
     },
 }
 
@@ -118,8 +122,10 @@ impl System {
                 method,
                 is_hanging,
                 does_peer_close,
+                estimate_sat_per_vb,
+                ..
             } => {
-                self.claim_without_method(method, is_hanging, does_peer_close)
+                self.claim_without_method(method, is_hanging, does_peer_close, estimate_sat_per_vb)
                     .await
             }
         }
@@ -351,12 +357,13 @@ impl System {
             .check_balance(i64::MIN, &[], urgent_heights)
     }
 
-    /// The ledger has no estimate, and its mempool and its miners require more than the fallback feerate.
+    /// The mempool and the miners require more than the fallback feerate.
     async fn claim_without_method(
         &self,
         method: &str,
         is_hanging: bool,
         does_peer_close: bool,
+        estimate_sat_per_vb: Option<u32>,
     ) -> Result<(), Violation> {
         let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
         let payment_id = self.send_fixed_forward(300_000, Resolution::Hold);
@@ -378,7 +385,8 @@ impl System {
             ledger.mine(1);
         }
         let behavior = Behavior {
-            lacks_estimate: true,
+            lacks_estimate: estimate_sat_per_vb.is_none(),
+            estimate_sat_per_vb,
             mining_sat_per_vb: 25,
             ..Behavior::default()
         };

@@ -1,5 +1,6 @@
 //! Fixed interleavings of the real node, voters and watchtower, on the virtual clock.
 
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_sim::{DirectedRun, SeedOutcome, run_directed_seed};
 
 const SEED_COUNT: u64 = 4;
@@ -113,20 +114,24 @@ const DISPENSABLE_METHODS: [&str; 13] = [
 ];
 
 fn check_failing_methods(is_hanging: bool, does_peer_close: bool) {
-    let find_violation = |method| {
-        let run = DirectedRun::FailingMethod {
-            method,
-            is_hanging,
-            does_peer_close,
-        };
-        Some(format!(
-            "{method}: {}",
-            run_directed_seed(run, 0).violation?
-        ))
-    };
-    let methods = (DISPENSABLE_METHODS.into_iter())
-        .filter(|method| does_peer_close || *method != "submitpackage");
-    let violations = Vec::from_iter(methods.filter_map(find_violation));
+    let mut violations = Vec::new();
+    for method in DISPENSABLE_METHODS {
+        if method == "submitpackage" && !does_peer_close {
+            continue;
+        }
+        for format in CommitmentFormat::ALL {
+            let run = DirectedRun::FailingMethod {
+                method,
+                is_hanging,
+                does_peer_close,
+                format,
+                estimate_sat_per_vb: None,
+            };
+            let violation = run_directed_seed(run, 0).violation;
+            violations
+                .extend(violation.map(|violation| format!("{method}, {format}: {violation}")));
+        }
+    }
     assert!(violations.is_empty(), "{violations:#?}");
 }
 
@@ -148,4 +153,16 @@ fn hanging_method_blocks_no_claim_on_our_commitment() {
 #[test]
 fn hanging_method_blocks_no_claim_on_the_peer_commitment() {
     check_failing_methods(true, true);
+}
+
+/// The commitment's own fee meets the estimate, but not the mempool's minimum.
+#[test]
+fn keyed_anchor_commitment_below_an_unknown_minimum_gets_a_child() {
+    check_run(DirectedRun::FailingMethod {
+        method: "getmempoolinfo",
+        is_hanging: false,
+        does_peer_close: false,
+        format: CommitmentFormat::Anchors,
+        estimate_sat_per_vb: Some(1),
+    });
 }

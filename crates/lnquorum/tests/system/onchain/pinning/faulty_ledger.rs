@@ -145,6 +145,31 @@ async fn hidden_conflict_delays_no_other_penalty_of_its_batch() {
         .await;
 }
 
+/// Like the previous test, for HTLC transactions, each of which needs a fee input.
+#[tokio::test(flavor = "multi_thread")]
+async fn hidden_conflict_delays_no_other_htlc_transaction_of_its_batch() {
+    let mut testbed = Testbed::start(0).await;
+    let (pinned_sat, other_sat) = (100_000, 101_000);
+    let forward = testbed.send_forward(pinned_sat, 0).await;
+    testbed.send_forward(other_sat, 0).await;
+    testbed.fixture.wait_until_both_idle(2).await;
+    testbed.fixture.cluster.kill(Process::Watchtower);
+    let commitment = testbed.force_close(testbed.outgoing).await;
+    testbed.fixture.cluster.kill(Process::Node);
+    testbed.mine_to_height(forward.outgoing_expiry).await;
+    let pin = build_large_spend(pinned_sat);
+    testbed
+        .spend_as_peer(testbed.outgoing, &commitment, pin)
+        .await;
+    let behavior = build_failing_behavior("gettxspendingprevout", 0);
+    testbed
+        .set_behavior(behavior.with_error("getrawmempool", -32603, "Internal error"))
+        .await;
+    testbed.fixture.cluster.start(Process::Watchtower).unwrap();
+    let outpoints = [find_output(&commitment, other_sat)];
+    testbed.wait_for_claim(&outpoints, None).await;
+}
+
 /// Pruning stands for the hours that a search of mainnet's blocks takes to reach the reserve's deposit.
 #[tokio::test(flavor = "multi_thread")]
 async fn watchtower_without_an_index_claims_a_forward_while_the_wallet_scan_fails() {

@@ -1,11 +1,14 @@
-# A peer can cause a search of old blocks
+# A spent funding outpoint causes a search of old blocks
 
 **Found by** a model-run reading of the code.
 
-**Symptom.** If a peer names an output that was spent long ago as its funding, each process reads the blocks since that spend, once. No other channel waits for it.
+**Symptom.** If a channel names an output that was spent long ago as its funding, each process reads the blocks since that spend, once. No other channel waits for it.
 
 **Cause.** The follower watches outpoints, and does not know which script a channel expects.
 
-**Open;** no fix was built. The look-up could compare the output's script first. But several slots can name one outpoint, so the stored index would need each one's script.
+**Fix, for peers.** The node and the gateway look the outpoint up before they accept a peer's channel, and refuse a spent one. That adds one or two calls to an opening.
 
-**Tests.** `foreign_funding_outpoint_causes_no_long_search` is expected to fail.
+**Open** for a hostile node, and if that look-up fails or takes over 2 s. Comparing the script in the follower was rejected by reasoning: several slots can name one outpoint,
+so a foreign slot could make the history of a real channel count as known.
+
+**Tests.** The case `gateway/spent_funding_outpoint_is_accepted`. `foreign_funding_outpoint_causes_no_long_search` is expected to fail.

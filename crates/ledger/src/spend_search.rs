@@ -1,13 +1,39 @@
-//! A single search for the confirmed spends of outpoints that no follower watches.
+//! Single look-ups of the confirmed spends of outpoints that no follower watches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::OutPoint;
+use lnquorum_protocol::{Rule, Violation};
+use tokio::time::timeout;
 
 use crate::{ConfirmedSpend, RpcClient, RpcError};
 
+/// How long a new channel waits for the look-up of its funding outpoint.
+const FUNDING_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl RpcClient {
+    /// Refuses a new channel's funding `outpoint` if it is spent already, because each process would
+    /// search the blocks for that spend. It passes if the server gives no answer.
+    pub async fn check_new_funding(&self, outpoint: OutPoint) -> Result<(), Violation> {
+        // The confirmation is read first, so that a block between the calls hides no output.
+        let is_spent = async {
+            let heights = self.get_confirmation_heights(&[outpoint.txid]).await?;
+            Ok::<_, RpcError>(
+                !heights.is_empty() && self.get_unspent_outputs(&[outpoint]).await?[0].is_none(),
+            )
+        };
+        Rule::OpenParameters.require(
+            !matches!(
+                timeout(FUNDING_LOOKUP_TIMEOUT, is_spent).await,
+                Ok(Ok(true))
+            ),
+            "an unconfirmed or unspent funding output",
+            format_args!("{outpoint}, which is spent or does not exist"),
+        )
+    }
+
     /// Returns the confirmed transaction that spends each of `outpoints`, for those that have one.
     /// bitcoind has no index of spends, so this reads blocks from the tip down to the oldest spend.
     pub async fn find_confirmed_spends(

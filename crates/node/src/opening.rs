@@ -121,6 +121,7 @@ async fn accept_channel(
         .begin_opening(channel_id)
         .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
     negotiation.add_channel_id(node, channel_id)?;
+    (node.follower.get_rpc().check_new_funding(funding_outpoint)).await?;
     let opening = Opening {
         peer_id: connection.peer_id,
         open_height,

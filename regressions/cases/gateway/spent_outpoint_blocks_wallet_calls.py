@@ -33,12 +33,15 @@ def check_calls():
         cluster.broadcast_transaction = lambda transaction: None
         funded = GatewayChannel(cluster, NODE, is_activated=False)
         cluster.call_gateway("ListOutputs")
-        cluster.call_ledger("simsetbehavior", {"delays_ms": {"getblock": 100}})
+        # The gateway accepts a spent outpoint only while it cannot look that up.
+        behavior, error = {"delays_ms": {"getblock": 100}}, {"code": -32603, "message": "Internal error"}
+        cluster.call_ledger("simsetbehavior", behavior | {"errors": {"gettxout": error}})
 
         slot = cluster.call_gateway("NewChannel", request_id=os.urandom(32)).slot
         cluster.call_gateway(
             "SetupChannel", slot=slot, **receiving.setup | {"funding_outpoint": {"txid": txid, "index": index}}
         )
+        cluster.call_ledger("simsetbehavior", behavior)
         calls = {
             "ListOutputs": {},
             "Withdraw": {"approval": approval},

@@ -131,6 +131,9 @@ impl Service {
                 "other terms",
             )?;
         } else {
+            if !request.is_funder {
+                self.follower.get_rpc().check_new_funding(outpoint).await?;
+            }
             let open_height = self.follower.get_height();
             let operation = Operation::Open(Box::new(Opening {
                 open_height: open_height.ok_or(Refusal::NotYet(Missing::Ledger))?,

@@ -653,7 +653,7 @@ async fn hanging_mempool_and_fee_calls_delay_only_their_first_caller() {
     assert!(read_estimate().await.is_some());
 }
 
-/// A peer names a foreign output, which was spent long ago, as its channel's funding.
+/// A hostile node names a foreign output, which was spent long ago, as a channel's funding.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "block reads for a foreign outpoint")]
 async fn foreign_funding_outpoint_causes_no_long_search() {

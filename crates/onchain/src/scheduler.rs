@@ -22,7 +22,7 @@ use crate::preimages::{IncomingPreimages, ReportedPreimages};
 use crate::resolver::{Pass, PassCache, Progress};
 use crate::routes::RouteIndex;
 use crate::slot_index::{SlotIndex, compute_min_expiry};
-use crate::stake::ClaimableHtlcs;
+use crate::stake::{ClaimableHtlcs, is_fulfillment_effective};
 use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
     ResolutionStatus, Role, Wallet,
@@ -387,16 +387,15 @@ impl Scheduler {
         }
     }
 
-    /// Tells whether the forward of `incoming`, an HTLC of `slot`, is claimed on the ledger, or fulfilled
-    /// in a channel that the ledger shows as open. In any other channel a fulfillment may have cost us
-    /// nothing.
+    /// Tells whether the forward of `incoming`, an HTLC of `slot`, is claimed on the ledger, or has a
+    /// fulfillment that [takes effect](is_fulfillment_effective).
     fn is_forward_paid(&self, table: &Table, slot: Slot, incoming: &LiveHtlc) -> bool {
         let Some(route) = incoming.get_route() else {
             return false;
         };
-        let outgoing =
-            (table.entries.get(&route.slot)).and_then(|entry| entry.record.state.channel.as_ref());
-        outgoing.is_some_and(|channel| {
+        let state = (table.entries.get(&route.slot)).map(|entry| &entry.record.state);
+        let outgoing = state.and_then(|state| Some((state, state.channel.as_ref()?)));
+        outgoing.is_some_and(|(state, channel)| {
             let payment_hash = &incoming.htlc.payment_hash;
             let is_claimed = (channel.find_offered_htlc(route.ticket)).is_some_and(|live| {
                 live.htlc.amount_msat == route.amount_msat
@@ -405,12 +404,7 @@ impl Scheduler {
             let mut sources = channel.tickets.fulfilled.iter().map(|item| item.source);
             is_claimed
                 || sources.any(|source| (source.slot, source.htlc_id) == (slot, incoming.htlc.id))
-                    && (self
-                        .follower
-                        .get_unspent_output(&channel.parameters().funding_outpoint))
-                    .is_some_and(|unspent| {
-                        unspent.output == channel.setup.context.build_funding_output()
-                    })
+                    && is_fulfillment_effective(state, channel, route, &self.follower)
         })
     }
 

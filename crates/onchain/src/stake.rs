@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Htlc, Side};
+use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Limits, LiveHtlc, MIN_CLAIM_BLOCKS, PreimageHeights, Route, SlotState,
+    Backing, Channel, Limits, LiveHtlc, MIN_CLAIM_BLOCKS, Phase, PreimageHeights, Route, SlotState,
 };
 
 use crate::ChannelRecord;
@@ -117,6 +118,35 @@ impl ClaimableHtlcs {
             has_htlc: incoming_msat > 0 || !offered.is_empty(),
         }
     }
+}
+
+/// Tells whether the fulfillment of the forward on `route` in `channel`, of `state`, costs us its amount.
+/// Steps go on after a close, so it must be in an open channel, or in the confirmed commitment.
+pub(super) fn is_fulfillment_effective(
+    state: &SlotState,
+    channel: &Channel,
+    route: Route,
+    ledger: &dyn LedgerView,
+) -> bool {
+    let (context, outpoint) = (
+        &channel.setup.context,
+        &channel.parameters().funding_outpoint,
+    );
+    let Some(closing) = ledger.get_spend(outpoint).map(|spend| spend.transaction) else {
+        return (ledger.get_unspent_output(outpoint))
+            .is_some_and(|unspent| unspent.output == context.build_funding_output());
+    };
+    let Some(number) = context.extract_commitment_number(&closing) else {
+        return channel.phase == Phase::Shutdown;
+    };
+    // Only a committed HTLC is fulfilled, so each unrevoked commitment has it or its fulfillment.
+    let is_unrevoked = number >= channel.history.count
+        || (state.get_local_commitment(number))
+            .and_then(|local| context.build_commitment(&local.content).ok())
+            .is_some_and(|local| local.txid == closing.compute_txid());
+    let may_have_output = channel.find_offered_htlc(route.ticket).is_some()
+        && (closing.output.iter()).any(|output| output.value.to_sat() == route.amount_msat / 1000);
+    is_unrevoked && !may_have_output
 }
 
 /// The demand of all channels on the fee reserve.

@@ -152,8 +152,8 @@ pub fn close_with_replaced_version_after_expiry(testbed: &mut Testbed) -> Attack
 }
 
 /// The peer claims the forward on the ledger, waits until no penalty is possible, and then fails
-/// it, so that it leaves the voters' records. The watchtower loses its memory in a restart.
-pub fn fail_claimed_forward_before_watchtower_restart(testbed: &mut Testbed) -> AttackResult {
+/// it, so that it leaves the voters' records. The watchtower is down until then.
+pub fn fail_claimed_forward_during_watchtower_outage(testbed: &mut Testbed) -> AttackResult {
     fail_claimed_forward(testbed, false)
 }
 

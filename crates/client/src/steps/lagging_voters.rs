@@ -21,11 +21,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 struct TruncatedLedger<'a> {
     ledger: &'a dyn LedgerView,
     height: u32,
+    tip_time_s: Option<u64>,
 }
 
 impl LedgerView for TruncatedLedger<'_> {
     fn get_height(&self) -> Option<u32> {
         Some(self.height)
+    }
+
+    fn get_tip_time_s(&self) -> Option<u64> {
+        self.tip_time_s
     }
 
     fn get_unspent_output(&self, _: &OutPoint) -> Option<ConfirmedOutput> {
@@ -92,9 +97,14 @@ impl Client {
         let Some(height) = height.filter(|&height| Some(height) < ledger.get_height()) else {
             return Ok(());
         };
+        let tip_time_s = self.find_quorum_value(|status| status.tip_time_s).flatten();
         self.with_validation_context(settings, |validation_context| {
             let quorum_context = ValidationContext {
-                ledger: &TruncatedLedger { ledger, height },
+                ledger: &TruncatedLedger {
+                    ledger,
+                    height,
+                    tip_time_s,
+                },
                 ..*validation_context
             };
             match transition.check_links(&quorum_context) {

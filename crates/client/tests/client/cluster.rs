@@ -37,6 +37,8 @@ type Hook = Box<dyn Fn(&Request, Response) -> Option<Response> + Send>;
 pub struct TestLedger {
     /// The blocks after [`HEIGHT`].
     pub mined_count: Mutex<u32>,
+    /// The age of the tip at [`NOW_S`].
+    pub tip_age_s: Mutex<u64>,
     pub outputs: Mutex<BTreeMap<OutPoint, TxOut>>,
     pub spends: Mutex<BTreeMap<OutPoint, Arc<Transaction>>>,
 }
@@ -76,7 +78,7 @@ impl LedgerView for TestLedger {
     }
 
     fn get_tip_time_s(&self) -> Option<u64> {
-        Some(NOW_S)
+        Some(NOW_S - *self.tip_age_s.lock())
     }
 
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {

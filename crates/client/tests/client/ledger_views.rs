@@ -77,6 +77,24 @@ async fn fail_back_is_not_proposed_before_the_voters_have_its_block() {
     assert_eq!(remove_route(&channel, Evidence::WriteOff).await, Ok(()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn fail_back_is_not_proposed_while_the_tips_of_the_voters_are_too_old() {
+    let cluster = TestCluster::new(2);
+    let (channel, ledger) = start_with_route(&cluster).await;
+    let cancellation = vec![Operation::CancelTicket(TICKET)];
+    channel.submit(cancellation, None).await.unwrap();
+    *ledger.mined_count.lock() = 1;
+    let remove_route_at_age = async |tip_age_s| {
+        *cluster.ledger.tip_age_s.lock() = tip_age_s;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        remove_route(&channel, Evidence::Certified).await
+    };
+    let result = remove_route_at_age(24 * 3600).await;
+    assert_eq!(result, Err(ClientError::Rejected(Missing::Ledger.into())));
+    channel.revoke_local().await.unwrap();
+    assert_eq!(remove_route_at_age(3600).await, Ok(()));
+}
+
 /// Confirms a close of `channel`, and a spend of it with [`PREIMAGE`], in the voters' views only.
 fn confirm_preimage(cluster: &TestCluster, channel: &TestChannel) {
     let state = channel.get_state();

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use super::Voter;
 use super::preimages::check_count;
 use super::records::{RecordKey, Records};
+use crate::memory_budget::admits_receipts_above_budget;
 use crate::{
     EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, Refusal, Response, Slot,
+    ValidationContext,
 };
 
 impl Voter {
@@ -17,12 +19,13 @@ impl Voter {
         slot: Slot,
         sequence: u64,
         receipt: Arc<EncryptedReceipt>,
+        validation_context: &ValidationContext,
     ) -> Result<Response, Refusal> {
         check_receipt_size(&receipt)?;
         let mut records = self.records.lock();
         let certified = records.require_certified(slot, sequence)?;
         let htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
-        let settings = records.administration.get_current_settings();
+        let settings = validation_context.settings;
         let sources = &receipt.header.sources;
         // The budget has admitted each HTLC, and so one receipt of constant size for it.
         let is_admitted = |&htlc_id: &u64| {
@@ -34,7 +37,11 @@ impl Voter {
         if records.memory_usage.is_above_budget(&settings.limits)
             && !htlc_ids.iter().all(is_admitted)
         {
-            return Err(Missing::Capacity.into());
+            let item_count = records.count_receipt_items(slot)
+                + htlc_ids.len() * (sources.len() + receipt.ciphertexts.len());
+            if !admits_receipts_above_budget(&certified.state, item_count, validation_context) {
+                return Err(Missing::Capacity.into());
+            }
         }
         records.insert_receipt(slot, &htlc_ids, &receipt);
         Ok(Response::Recorded)

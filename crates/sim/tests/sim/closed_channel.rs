@@ -76,9 +76,8 @@ fn forward_that_was_claimed_on_the_ledger_cannot_be_failed_back() {
     assert_eq!(error.get_rule(), Some(Rule::FailBack));
 }
 
-/// The threat model excludes this: every voter's ledger has stopped a day and 146 blocks ago.
+/// Every voter's ledger has stopped a day and 146 blocks ago.
 #[test]
-#[should_panic(expected = "a claimed forward was failed back")]
 fn claimed_forward_is_not_failed_back_by_voters_that_lag_a_contest_delay() {
     let (cluster, mut node, [mut incoming, mut outgoing]) = start_cluster();
     forward_payment(&mut node, &mut incoming, &mut outgoing, 0);
@@ -92,7 +91,35 @@ fn claimed_forward_is_not_failed_back_by_voters_that_lag_a_contest_delay() {
     let (htlc_id, evidence) = (0, Evidence::Certified);
     let operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
     let result = node.submit(incoming.slot, operations);
-    assert!(result.is_err(), "a claimed forward was failed back");
+    let Err(ScriptError::Refused(refusals)) = result else {
+        panic!("a claimed forward was failed back");
+    };
+    assert_eq!(refusals[0].1, Refusal::NotYet(Missing::Ledger));
+}
+
+/// The contest delay is 144 blocks, so the limit is 12 hours.
+#[test]
+fn fail_back_on_an_idle_ledger_waits_for_the_next_block() {
+    let (cluster, mut node, [mut incoming, mut outgoing]) = start_cluster();
+    forward_payment(&mut node, &mut incoming, &mut outgoing, 0);
+    let updates = vec![Update::Fail { htlc_id: 0 }];
+    outgoing.receive_updates(&mut node, updates).unwrap();
+    // The simulated ledger dates each block 600 s after its parent.
+    for host in cluster.hosts.iter() {
+        host.lock().now_s = cluster.ledger.get_tip_time_s().unwrap() + 12 * 3600 + 600;
+    }
+    let mut unroute_htlc = || {
+        let (htlc_id, evidence) = (0, Evidence::Certified);
+        let operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
+        node.submit(incoming.slot, operations).map(drop)
+    };
+    let result = unroute_htlc();
+    let Err(ScriptError::Refused(refusals)) = result else {
+        panic!("expected refusals, got {result:?}");
+    };
+    assert_eq!(refusals[0].1, Refusal::NotYet(Missing::Ledger));
+    cluster.ledger.mine(1);
+    unroute_htlc().unwrap();
 }
 
 /// The outgoing HTLC may have been claimed on the ledger, for all that the voters know.

@@ -6,9 +6,14 @@ use lnquorum_channel::{Claim, compute_payment_hash};
 use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
-use lnquorum_protocol::{Backing, Evidence, Operation, Route, Source};
+use lnquorum_protocol::{
+    Backing, BallotProposal, Evidence, Missing, Operation, Refusal, Route, Source, Update,
+};
 use lnquorum_testkit::build_test_limits;
-use lnquorum_testkit::script::{ClusterKeys, InProcessCluster, build_add, build_preimage};
+use lnquorum_testkit::script::{
+    ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
+    build_preimage,
+};
 
 use crate::life_cycle::open_channel;
 
@@ -97,14 +102,9 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
     }
 }
 
-/// An open bug: the voters take the other forward's output for this one's, and wait for its timeout.
-#[test]
-#[should_panic(expected = "the route of the absent forward stays")]
-fn route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
-    let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
-    let cluster = InProcessCluster::start(keys);
-    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
-    let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(&cluster, node, slot));
+/// Offers two forwards, of which the peer has acknowledged only the one that expires later.
+fn offer_two_forwards(cluster: &InProcessCluster, node: &mut Coordinator) -> ScriptedChannel {
+    let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(cluster, node, slot));
     let amount_msat = AMOUNT_SAT * 1000;
     for (htlc_id, cltv_expiry) in (0..2).zip(EXPIRIES) {
         let addition = build_add(0, amount_msat, 400, ());
@@ -124,17 +124,81 @@ fn route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
             outgoing.sign_remote(node, offers).unwrap();
         }
     }
+    outgoing
+}
+
+fn remove_route(
+    node: &mut Coordinator,
+    htlc_id: u64,
+    evidence: Evidence,
+) -> Result<(), ScriptError> {
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ];
+    node.submit(1, operations).map(drop)
+}
+
+#[track_caller]
+fn assert_delayed(result: Result<(), ScriptError>) {
+    let Err(ScriptError::Refused(refusals)) = result else {
+        panic!("expected refusals, got {result:?}");
+    };
+    assert_eq!(refusals[0].1, Refusal::NotYet(Missing::Ledger));
+}
+
+#[test]
+fn route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
+    let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
+    let cluster = InProcessCluster::start(keys);
+    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
+    offer_two_forwards(&cluster, node);
     let (commitment, certificate) = node.force_close(2).unwrap();
+    let evidence = Evidence::Ledger {
+        per_commitment_point: certificate.commitment.content.per_commitment_point,
+    };
+    ledger.mine_transactions(&[commitment]).unwrap();
+    ledger.mine(3);
+    remove_route(node, 1, evidence).expect("the route of the absent forward stays");
+    assert_delayed(remove_route(node, 0, evidence));
+}
+
+/// The voters' pending version has only the first forward. The ballot's version has the same txid,
+/// and only the second.
+#[test]
+fn route_of_a_forward_that_only_the_version_of_a_ballot_has_stays() {
+    let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
+    let cluster = InProcessCluster::start(keys);
+    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
+    let mut outgoing = offer_two_forwards(&cluster, node);
+    let update = Update::Add {
+        amount_msat: AMOUNT_SAT * 1000,
+        payment_hash: [1; 32],
+        cltv_expiry: 400,
+        funding: (),
+    };
+    let [pending, chosen] = [false, true].map(|stores_secret| {
+        let failure = stores_secret.then_some(Update::Fail { htlc_id: 0 });
+        let updates = Vec::from_iter(failure.into_iter().chain([update.clone()]));
+        let operations = outgoing.build_merged_step(node, stores_secret, updates);
+        node.prepare_step(2, operations.unwrap())
+    });
+    assert_eq!(node.collect_votes(&pending).votes.len(), 4);
+    let (certified, hold) = (node.certified[&2].clone(), chosen.find_hold());
+    let proposal = BallotProposal::Fresh { certified, hold };
+    let entries = node.enter_ballot(2, &[]).unwrap();
+    let lock = node.prepare_ballot(1, &proposal, entries).unwrap();
+    let certificate = node.commit_ballot(&lock).unwrap();
+    let commitment = node.sign_close(&certificate).unwrap();
+    let state = pending.state.unwrap();
+    let (other_version, _) = (state.get_newest_local_commitment().unwrap())
+        .build_session(&state)
+        .unwrap();
+    assert_eq!(other_version.txid, commitment.compute_txid());
     ledger.mine_transactions(&[commitment]).unwrap();
     ledger.mine(3);
     let evidence = Evidence::Ledger {
         per_commitment_point: certificate.commitment.content.per_commitment_point,
     };
-    let htlc_id = 1;
-    let operations = vec![
-        Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::BarRoutes { htlc_id },
-    ];
-    let result = node.submit(1, operations).map(drop);
-    result.expect("the route of the absent forward stays");
+    assert_delayed(remove_route(node, 1, evidence));
 }

@@ -1,11 +1,14 @@
 //! A node that fills many slots with large pending steps and states.
 
 use bitcoin::OutPoint;
+use lnquorum_channel::compute_payment_hash;
 use lnquorum_protocol::{
-    Act, Limits, Missing, Operation, Refusal, RemoteUpdate, Request, Response, Update,
+    Act, EncryptedReceipt, Limits, Missing, Operation, ReceiptHeader, ReceiptStage, Refusal,
+    RemoteUpdate, Request, Response, Source, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
+    build_preimage,
 };
 
 use super::oversized_steps::prepare_padded_opening;
@@ -108,4 +111,51 @@ fn states_are_bounded_until_an_amendment_raises_the_budget() {
         assert_eq!(response, Some(Response::Recorded));
     }
     node.reserve_slot(999).unwrap();
+}
+
+#[test]
+fn multi_part_receipt_is_admitted_above_the_budget_for_a_small_funded_channel() {
+    let cluster = start_cluster();
+    let mut node = cluster.connect_node();
+    for (slot, is_funded, htlc_count) in [(1, true, 1), (2, true, 80), (3, false, 1)] {
+        let fund = |output| match is_funded {
+            true => cluster.ledger.fund(&[output]).unwrap()[0],
+            false => OutPoint::null(),
+        };
+        let terms = ChannelOptions::default();
+        let mut channel = ScriptedChannel::open(&mut node, slot, terms, fund).unwrap();
+        (channel.hold_local(&mut node, build_additions(htlc_count))).unwrap();
+    }
+    cluster.ledger.mine(3);
+    for slot in 4..200 {
+        if node.reserve_slot(slot).is_err() {
+            break;
+        }
+        let step = prepare_padded_opening(&node, slot, PADDING_COUNT);
+        node.collect_votes(&step);
+    }
+    assert_delayed(node.reserve_slot(999));
+
+    let header = ReceiptHeader {
+        stage: ReceiptStage::Accepted,
+        epoch: None,
+        payment_hash: compute_payment_hash(&build_preimage(0)),
+        sources: Vec::from_iter((1..=64).map(|slot| Source { slot, htlc_id: 0 })),
+        min_expiry: 400,
+    };
+    let ciphertexts = Vec::new();
+    let receipt = std::sync::Arc::new(EncryptedReceipt {
+        header,
+        ciphertexts,
+    });
+    let refusal = Response::Refused(Missing::Capacity.into());
+    for (slot, expected) in [(1, Response::Recorded), (2, refusal.clone()), (3, refusal)] {
+        let (sequence, receipt) = (0, receipt.clone());
+        let request = Request::RecordReceipt {
+            slot,
+            sequence,
+            receipt,
+        };
+        assert_eq!(node.call(0, request), Some(expected), "slot {slot}");
+    }
 }

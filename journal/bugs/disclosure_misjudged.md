@@ -15,4 +15,4 @@
 **Rejected, by reasoning.** A note of the disclosure on the node's disk helps neither a watchtower nor a node that has lost its disk.
 
 **Cost.** A received payment has four synced rounds instead of three, and one confirmation of the epoch. Forwards are unaffected.
-If a minority has the preimage and other voters stay down, the parts are not failed, and their peers close the channels.
+If a minority has the preimage and other voters stay down, each part [waits until its expiry](undetermined_receipt_outlasts_expiry.md).

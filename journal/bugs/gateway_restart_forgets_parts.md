@@ -7,6 +7,6 @@
 **Cause.** The set of accepted parts was only in memory.
 
 **Fix.** At its start the gateway takes each unrouted incoming HTLC with a certified allowance as accepted.
-A part that needs no allowance is not restored. A part whose sibling was refused is restored until the node fails it.
+It also takes each irrevocable one that needs no allowance, because a fulfillment of that part reveals the preimage of the others. A part whose sibling was refused is restored until the node fails it.
 
-**Test.** The case `gateway/gateway_restart_forgets_parts`.
+**Tests.** The cases `gateway/gateway_restart_forgets_parts` and `gateway/gateway_restart_forgets_trimmed_part`.

@@ -1,31 +1,35 @@
 """Interrupts a payment between the release of its receipt and the record of its preimage."""
 
+import json
 import re
 import socket
-import threading
 import time
 from contextlib import suppress
 
-from checks import require_true
-from multi_part_harness import LinkProxy, insert_proxies, send_first_parts
+from checks import require_never, require_true, wait_until
+from multi_part_harness import LinkProxy, insert_proxies, list_watchtower_pids, restore_links, send_first_parts
+from node_actions import get_funding_spend
 from node_harness import poll_until
-from peer import PEER
+from onchain_harness import ClaimingChannel
+from peer import NODE, PEER
+from processes import kill_and_wait
 from taproot import hash_bytes
 
 DEVICE_COUNT = 5
+DESTINATION = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 
 
 class LedgerProxy(LinkProxy):
-    """While `is_gated` is set, each `getblockchaininfo` request waits for one of `permits`."""
+    """Delays each `getblockchaininfo` request while the predicate `gate` is set and true."""
 
-    is_gated, permits = False, threading.Semaphore(0)
+    gate = None
 
     def copy_bytes(self, source, destination):
         with suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(65536):
-                while b"getblockchaininfo" in data and self.is_gated and not self.permits.acquire(timeout=0.01):
-                    pass
+                while b"getblockchaininfo" in data and (gate := self.gate) and gate():
+                    time.sleep(0.05)
                 destination.sendall(data)
             destination.shutdown(socket.SHUT_RDWR)
 
@@ -45,7 +49,7 @@ def interrupt_release(
 ):
     """Only the first `receipt_voter_count` voters get the receipt, and `release_voter_count` the preimage.
 
-    `before_release` is called with both channels between the two. If it closes both, no voter need get the preimage.
+    `before_release` is called with both channels between the two. If it closes both, no voter may get the preimage.
     """
     proxies, ledger_url = insert_proxies(cluster), cluster.config["ledger"]["url"]
     ledger_proxy, config_path = LedgerProxy(ledger_url.rstrip("/")), cluster.node_directory / "config.toml"
@@ -57,36 +61,98 @@ def interrupt_release(
     # A `ReceiptHeader`: the stage `Released`, an epoch, the hash and the number of sources.
     header_pattern = re.compile(b"\x01\x01.{40}" + re.escape(payment_hash) + b"\x02\0\0\0", re.DOTALL)
 
-    def count_records(device_index):
-        data = read_files(cluster.directory / f"device{device_index}/data")
-        return data.count(preimage) + len(header_pattern.findall(data))
+    def read_device(device_index):
+        return read_files(cluster.directory / f"device{device_index}/data")
 
-    def advance_to_receipt():
-        ledger_proxy.permits.release()
-        return poll_until(lambda: count_records(0), 1.5)
+    def has_receipt(device_index):
+        return header_pattern.search(read_device(device_index))
 
-    # The node polls the ledger's tip between the receipt and the preimage.
-    for proxy in proxies[receipt_voter_count:]:
-        proxy.is_cut = True
-    ledger_proxy.is_gated = True
+    def list_holders():
+        return [index for index in range(DEVICE_COUNT) if preimage in read_device(index)]
+
+    def cut_links(voter_count):
+        for proxy in proxies[voter_count:]:
+            proxy.is_cut = True
+
+    # The node polls the ledger's tip after a quorum has the receipt, and before it sends the preimage.
+    cut_links(receipt_voter_count)
+    ledger_proxy.gate = lambda: any(map(has_receipt, range(DEVICE_COUNT)))
     small.send_revocation()
-    require_true(poll_until(advance_to_receipt, 9), "device0 has no receipt")
-    require_true(poll_until(lambda: all(map(count_records, range(DEVICE_COUNT))), 5), "a device has no receipt")
+    wait_until(lambda: all(map(has_receipt, range(DEVICE_COUNT))), "the receipt on every device")
+    ledger_proxy.gate = lambda: True
     if before_release:
         before_release(large, small)
-    time.sleep(1)
+    if all(channel.socket.fileno() < 0 for channel in (large, small)):
+        wait_until(lambda: cluster.call_node("get_info")["peer_count"] == 0, "the disconnection of both peers")
+        ledger_proxy.gate = None
+        require_never(list_holders, "a preimage record while both peers are offline", 3)
+        return large, small, proxies
 
-    def count_preimages(device_index):
-        return read_files(cluster.directory / f"device{device_index}/data").count(preimage)
+    # No event shows that the node has confirmed its epoch. If the cut precedes that, the node sends no preimage.
+    expected_holders = set(range(min(release_voter_count, DEVICE_COUNT)))
+    for delay_s in (1, 4, 7):
+        time.sleep(delay_s)
+        cut_links(release_voter_count)
+        ledger_proxy.gate = None
+        if poll_until(lambda: expected_holders.issubset(list_holders()), 20):
+            return large, small, proxies
+        require_true(not list_holders(), f"expected the preimage on devices {expected_holders}, got {list_holders()}")
+        ledger_proxy.gate = lambda: True
+        restore_links(proxies[:receipt_voter_count])
+        wait_until(lambda: cluster.call_node("get_info")["health"]["is_available"], "the node's quorum")
+    raise AssertionError("no device has a preimage record")
 
-    preimage_counts = [count_preimages(index) for index in range(min(release_voter_count, DEVICE_COUNT))]
 
-    def has_release():
-        return all(count_preimages(index) > count for index, count in enumerate(preimage_counts))
+def kill_watchtowers(channel, *_):
+    """A `before_release` callback. A watchtower's poll would copy a minority's record to the other voters."""
+    for pid in list_watchtower_pids(channel.cluster):
+        kill_and_wait(pid)
 
-    for proxy in proxies[release_voter_count:]:
-        proxy.is_cut = True
-    ledger_proxy.is_gated = False
-    is_offline = all(channel.socket.fileno() < 0 for channel in (large, small))
-    require_true(poll_until(has_release, 5 if is_offline else 30) or is_offline, "a device has no preimage record")
-    return large, small, proxies
+
+def mine_to_height(cluster, height, voter_count=7):
+    """Waits until `voter_count` voters have read the block at `height`."""
+
+    # The node's links may be cut.
+    def count_voters():
+        status = json.loads(cluster.run_command("status", "--json", "--dir", cluster.directory / "watchtower"))
+        return sum(voter["ledger_height"] == height for voter in status["voters"])
+
+    cluster.call_ledger("simmine", height - cluster.get_height())
+    wait_until(lambda: count_voters() >= voter_count, f"{voter_count} voters at height {height}")
+
+
+def start_recovery(cluster):
+    """Starts the sweep of devices 0 to 2, and waits for its first line of output."""
+    rescue, freeze, plan = (cluster.directory / name for name in ("rescue", "freeze.proposal", "plan.proposal"))
+    devices = [cluster.directory / f"device{index}" for index in range(3)]
+
+    def approve_proposal(path):
+        for device in devices:
+            cluster.run_command("approval", "approve", "--yes", "--dir", device, path)
+
+    options = ("--manifest", devices[0] / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
+    cluster.run_command("recover", "start", "--dir", rescue, "--devices", "0,1,2", "--output", freeze, *options)
+    approve_proposal(freeze)
+    cluster.run_command("approval", "submit", "--dir", devices[0], freeze)
+    cluster.run_command("recover", "plan", "--dir", rescue, "--destination", DESTINATION, "--output", plan, "--yes")
+    approve_proposal(plan)
+    print(next(cluster.start_process("recover", "sweep", "--dir", rescue, "--plan", plan, "--slot-count", 100)))
+
+
+def mine_until_revealed(channel, close_timeout_s):
+    """Returns whether a claim reveals the preimage of the only HTLC of `channel` within 6 blocks of our commitment."""
+    cluster = channel.cluster
+    # Without the preimage a close rescues nothing, so no commitment is broadcast.
+    if not poll_until(lambda: get_funding_spend(channel), close_timeout_s):
+        return False
+    preimage = find_preimage(cluster, channel.peer.parties[PEER].updates[0]["add"]["payment_hash"])
+    txid, (htlc,) = ClaimingChannel.list_htlc_outputs(channel, NODE, 1)
+
+    def get_claim():
+        return cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}")
+
+    for _ in range(6):
+        cluster.call_ledger("simmine", 1)
+        if poll_until(get_claim, 8):
+            return preimage.hex() in cluster.call_ledger("getrawtransaction", get_claim()["txid"])
+    return False

@@ -170,6 +170,16 @@ impl Client {
     /// Tells whether a close quorum's reports show that the preimage of `receipt` is disclosed. It
     /// returns a retryable error if that depends on the voters that did not respond.
     pub async fn is_receipt_disclosed(&self, receipt: &Receipt) -> Result<bool> {
+        (self.read_disclosure(receipt).await?).ok_or_else(|| {
+            ClientError::from_unavailable(
+                "timed out waiting for the voters that may have the receipt's preimage",
+            )
+        })
+    }
+
+    /// Like [`Self::is_receipt_disclosed`], with `None` if the result depends on silent voters. Then
+    /// fail only the sources that expire too soon for a claim.
+    pub async fn read_disclosure(&self, receipt: &Receipt) -> Result<Option<bool>> {
         let states = self
             .list_live_slots(receipt)
             .into_iter()
@@ -192,12 +202,8 @@ impl Client {
                 .flatten()
                 .any(is_match)
         });
-        if !is_disclosed && listing.undetermined_receipts.contains(receipt) {
-            return Err(ClientError::from_unavailable(
-                "timed out waiting for the voters that may have the receipt's preimage",
-            ));
-        }
-        Ok(is_disclosed)
+        let is_determined = is_disclosed || !listing.undetermined_receipts.contains(receipt);
+        Ok(is_determined.then_some(is_disclosed))
     }
 
     /// Returns the receipts with a live source in `slot`, from an update quorum. A receipt that
@@ -324,7 +330,9 @@ impl Client {
                 && self.find_min_expiry(&receipt).is_some();
             let is_timely = height.max(own_height.unwrap_or(0)) < deadlines.timeout_height;
             let has_disclosed_stage = (receipts.iter()).any(|(header, other)| {
-                header.stage == ReceiptStage::Disclosed && other == &receipt
+                header.stage == ReceiptStage::Disclosed
+                    && other.preimage == receipt.preimage
+                    && (other.sources.iter()).all(|source| receipt.sources.contains(source))
             });
             let is_public = has_disclosed_stage
                 || (receipt.sources.iter())

@@ -361,7 +361,7 @@ async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
     }
 }
 
-fn fail_part(node: &Node, source: Source, reason: &[u8]) {
+pub(crate) fn fail_part(node: &Node, source: Source, reason: &[u8]) {
     node.set_failure_reason(source, reason.into());
     send_outcome(node, source, Outcome::Released(Evidence::Certified));
 }

@@ -12,9 +12,14 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::{ClientError, ReceiptStatus, ReportedReceipts};
-use lnquorum_protocol::{LiveHtlc, Receipt, ReceiptStage, Refusal, SlotState, Source};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{
+    LiveHtlc, MIN_CLAIM_BLOCKS, Receipt, ReceiptStage, Refusal, SlotState, Source,
+};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::failure_reason::MPP_TIMEOUT;
+use crate::invoices::fail_part;
 use crate::node::Node;
 
 /// How long a complete payment waits for evidence that its parts are claimable.
@@ -90,8 +95,8 @@ pub(crate) async fn decide_receipt(
     true
 }
 
-/// Stores the preimage on an update quorum, and [`ReceiptStage::Disclosed`] if the voters have an
-/// earlier `stage`. A fulfilled part leaves the states, which then no longer prove the disclosure.
+/// Stores the preimage and [`ReceiptStage::Disclosed`] on an update quorum. A fulfilled part leaves
+/// the states, which then no longer prove the disclosure.
 async fn record_disclosure(
     node: &Node,
     receipt: &Receipt,
@@ -99,7 +104,14 @@ async fn record_disclosure(
 ) -> Result<(), ClientError> {
     let preimage_write = node.client.record_receipt_preimage(receipt);
     if stage.is_none() {
-        return preimage_write.await;
+        // The voters may have a receipt of a replaced node key. They admit that of one part in any case.
+        preimage_write.await?;
+        for &source in &receipt.sources {
+            let (preimage, sources) = (receipt.preimage, vec![source]);
+            let part = Receipt { preimage, sources };
+            (node.client.record_receipt(&part, ReceiptStage::Disclosed)).await?;
+        }
+        return Ok(());
     }
     let stage_write = node.client.record_receipt(receipt, ReceiptStage::Disclosed);
     try_join(preimage_write, stage_write).await.map(drop)
@@ -135,14 +147,31 @@ async fn try_decide_receipt(
     if *stage == Some(ReceiptStage::Disclosed)
         || htlcs.iter().any(LiveHtlc::is_fulfilled)
         || (is_legacy && htlcs.len() < receipt.sources.len())
-        || client.is_receipt_disclosed(receipt).await?
     {
         return Ok(Some(true));
     }
+    let Some(is_disclosed) = client.read_disclosure(receipt).await? else {
+        fail_expiring_parts(node, receipt);
+        return Ok(None);
+    };
     match stage {
+        _ if is_disclosed => Ok(Some(true)),
         _ if is_unclaimable => Ok(Some(false)),
         Some(stage) => Ok(advance_receipt(node, receipt, stage).await?.then_some(true)),
         None => Ok(None),
+    }
+}
+
+/// Fails the parts of an undetermined `receipt` that expire before a claim could confirm. Their
+/// peers would otherwise close the channels to time them out.
+fn fail_expiring_parts(node: &Node, receipt: &Receipt) {
+    let height = node.follower.get_height().unwrap_or(0);
+    for &source in &receipt.sources {
+        if find_part(node, source, &receipt.preimage).is_some_and(|live| {
+            live.removal.is_none() && height + MIN_CLAIM_BLOCKS > live.htlc.cltv_expiry
+        }) {
+            fail_part(node, source, &MPP_TIMEOUT);
+        }
     }
 }
 
@@ -180,10 +209,15 @@ async fn advance_receipt(
         client.record_receipt(receipt, *stage).await?;
         *stage = ReceiptStage::Released;
     }
+    let settings_version = client.get_settings().version;
     client.record_receipt(receipt, *stage).await?;
     let needs_claim = || check_parts() == Some(Claimability::Unclaimable);
     let is_needed = || needs_claim() || channels.iter().any(|incoming| incoming.is_connected());
     while is_claimable() && !is_needed() {
+        // The next attempt encrypts the preimage for an added watchtower too.
+        if client.get_settings().version != settings_version {
+            return Ok(false);
+        }
         wait_before_retry(node).await;
     }
     // Without a close quorum, a disclosure would reach some voters although no part can be claimed.

@@ -5,7 +5,7 @@
 use lnquorum_channel::Side;
 use lnquorum_ledger::LedgerView;
 use lnquorum_onchain::OnChain;
-use lnquorum_protocol::Receipt;
+use lnquorum_protocol::{MIN_CLAIM_BLOCKS, Receipt};
 
 use super::Recovery;
 
@@ -19,7 +19,10 @@ impl Recovery {
         }
     }
 
-    /// Tells whether no part of `receipt` has expired, or a peer may have its preimage.
+    /// Tells whether every part of `receipt` can still be claimed, or a peer may have its preimage.
+    ///
+    /// A finished part has failed: before a fulfillment the node marks the receipt as disclosed, and
+    /// the client withholds no such receipt.
     fn may_claim_receipt(&self, receipt: &Receipt) -> bool {
         let mut min_expiry = u32::MAX;
         for source in &receipt.sources {
@@ -29,16 +32,15 @@ impl Recovery {
                     .chain(&record.pending_states)
             });
             for state in states {
-                let channel = state.channel.as_ref();
-                match channel.and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id)) {
-                    Some(live) if !receipt.is_disclosed_in(state, &self.follower) => {
-                        min_expiry = min_expiry.min(live.htlc.cltv_expiry);
-                    }
-                    // A state does not tell how a finished part has ended.
-                    _ => return true,
+                if receipt.is_disclosed_in(state, &self.follower) {
+                    return true;
                 }
+                let live = (state.channel.as_ref())
+                    .and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id))
+                    .filter(|live| live.removal.is_none());
+                min_expiry = min_expiry.min(live.map_or(0, |live| live.htlc.cltv_expiry));
             }
         }
-        (self.follower.get_height()).is_some_and(|height| height < min_expiry)
+        (self.follower.get_height()).is_some_and(|height| height + MIN_CLAIM_BLOCKS <= min_expiry)
     }
 }

@@ -52,6 +52,7 @@ impl Client {
         challenge: &watch::Sender<Option<[u8; 32]>>,
         conflict_found: &Notify,
     ) {
+        let mut has_sent_statements = false;
         loop {
             self.send_watchtower_pass(voter);
             let ((), response) =
@@ -66,6 +67,8 @@ impl Client {
                 challenge.send_if_modified(|known| std::mem::replace(known, current) != current);
                 if current.is_some() {
                     interval = STARTING_STATUS_INTERVAL;
+                } else if !std::mem::replace(&mut has_sent_statements, true) {
+                    self.send_current_statements(voter);
                 }
                 if self.has_amendment_conflict(&status) {
                     conflict_found.notify_one();

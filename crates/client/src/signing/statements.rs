@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use lnquorum_crypto::{CryptoError, DeviceSet, PublicNonce, VoterSet};
-use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Request, Response, Slot, Vote};
+use lnquorum_protocol::{
+    CertifiedState, OfferStatement, Operation, Request, Response, Slot, Vote, VoterIndex,
+};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
@@ -68,6 +70,15 @@ impl Client {
                 if self.is_fenced() || self.record_on_quorum(request, expected).await.is_ok() {
                     break;
                 }
+            }
+        }
+    }
+
+    /// Sends `voter` the statements of all unacknowledged commitments, which it may have lost or missed.
+    pub(crate) fn send_current_statements(&self, voter: VoterIndex) {
+        for state in self.list_states() {
+            if let Some(CheckedOffer { statement, votes }) = self.find_current_offer(state.slot) {
+                drop(self.call(voter, Request::RecordOfferStatements { statement, votes }));
             }
         }
     }

@@ -306,6 +306,22 @@ async fn disclosed_stage_at_one_voter_proves_the_disclosure_to_a_watchtower() {
     assert_eq!(count_released_slots(&cluster).await, 2);
 }
 
+/// A node that cannot decrypt a receipt marks each of its parts separately.
+#[tokio::test(start_paused = true)]
+async fn disclosed_stage_of_one_part_proves_the_disclosure_to_a_recovery() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    record_first_part(&cluster, &receipt, &[0]);
+    let sources = vec![receipt.sources[1]];
+    let part = Receipt { sources, ..receipt };
+    let write = client.record_receipt(&part, ReceiptStage::Disclosed);
+    write_to_voters(&cluster, &[0], write).await;
+    let listing = client.list_recovery_preimages(7).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(listing.heights.into_keys()),
+        [part.sources[0].slot]
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn node_stops_disclosing_a_receipt_before_it_may_fail_the_parts() {
     let (cluster, client, receipt) = start_with_released_receipt().await;

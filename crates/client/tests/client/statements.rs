@@ -99,6 +99,24 @@ async fn statements_survive_the_loss_of_the_log_with_a_wiped_and_a_lying_signer(
         .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn statements_survive_rolling_wipes_and_then_the_loss_of_the_log() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    offer_htlc(&channel).await;
+    for voter in 0..7 {
+        sleep(Duration::from_secs(2)).await;
+        cluster.crash_voter(voter, false);
+        cluster.connect_node(&channel.client, voter);
+    }
+    sleep(Duration::from_secs(2)).await;
+    channel.client.shut_down().await;
+    suspend_cluster(&cluster);
+    let client = cluster.start_node(&Arc::default()).await;
+    TestChannel { client, ..channel }
+        .store_secret_and_hold()
+        .await;
+}
+
 /// As after an upgrade from format 4, only the log has the statements of K devices.
 #[tokio::test(start_paused = true)]
 async fn logged_statements_are_copied_to_the_voters_at_a_start() {

@@ -21,15 +21,23 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) type AcceptedParts = BTreeMap<Source, [u8; 32]>;
 
 impl Service {
-    /// Restores the parts that an earlier process accepted: the unrouted HTLCs that have an allowance.
+    /// Restores the parts that an earlier process accepted: the unrouted HTLCs that have an allowance,
+    /// or need none and so leave no record of their acceptance.
     pub(super) fn restore_accepted_parts(&self) {
+        let limits = &self.client.get_settings().limits;
         for state in self.client.list_states() {
-            for live in state.channel.iter().flat_map(|channel| &channel.htlcs) {
+            let Some(channel) = &state.channel else {
+                continue;
+            };
+            for live in &channel.htlcs {
                 let (slot, htlc_id) = (state.slot, live.htlc.id);
                 let source = Source { slot, htlc_id };
                 if live.htlc.offerer == Side::Remote
                     && live.get_route().is_none()
-                    && self.client.has_htlc_allowance(source)
+                    && match limits.describe_incoming(slot, channel, &live.htlc, None) {
+                        Some(_) => self.client.has_htlc_allowance(source),
+                        None => channel.is_irrevocable(live),
+                    }
                 {
                     (self.accepted_parts.lock()).insert(source, live.htlc.payment_hash);
                 }

@@ -8,9 +8,9 @@ use lnquorum_protocol::{Receipt, ReceiptStage, Source};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
-use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Payment, Resolution};
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, HtlcChange, Payment, Resolution};
 
-use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_for_all_voters};
+use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_for_all_voters, wait_until};
 
 /// Kills the node with two pending parts, and returns their unrecorded receipt.
 async fn stop_with_two_parts() -> (Fixture, Receipt) {
@@ -31,6 +31,20 @@ async fn stop_with_two_parts() -> (Fixture, Receipt) {
         let slot = fixture.wait_until_idle(channel_id, 1).await.slot;
         sources.push(Source { slot, htlc_id: 0 });
     }
+    // The node delays its last certificates, without which the second part is revocable. Its own
+    // receipt would first deliver them to an update quorum, as this empty record does.
+    let watchtower = fixture.connect_watchtower().await;
+    for source in &sources {
+        wait_until("an irrevocable part at the voters", async || {
+            watchtower.list_records().await.ok()?;
+            let state = watchtower.get_state(source.slot)?;
+            let channel = state.channel.as_ref()?;
+            channel.is_irrevocable(channel.htlcs.first()?).then_some(())
+        })
+        .await;
+        watchtower.record_preimages(source.slot, &[]).await.unwrap();
+    }
+    watchtower.shut_down().await;
     fixture.cluster.kill(Process::Node);
 
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
@@ -101,6 +115,46 @@ async fn unreleased_receipt_within_19_blocks_of_an_expiry_fails_all_parts() {
     fixture.ledger.mine(15).await.unwrap();
     for summary in fixture.wait_until_both_idle(0).await {
         assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000);
+    }
+}
+
+/// A watchtower may disclose a released receipt, so the node cannot fail it 19 blocks before an expiry.
+#[tokio::test(flavor = "multi_thread")]
+async fn released_receipt_within_19_blocks_of_an_expiry_fulfills_all_parts() {
+    let received_msat = resume_receipt(ReceiptStage::Released, false, 1).await;
+    assert_eq!(received_msat, [FORWARD_MSAT; 2]);
+}
+
+/// The node's disk has the invoice but not its receipt, like a standby's copy.
+#[tokio::test(flavor = "multi_thread")]
+async fn invoice_that_is_paid_by_a_receipt_of_the_voters_refuses_a_second_payment() {
+    let (mut fixture, receipt) = stop_with_two_parts().await;
+    let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
+    let client = Client::connect(&directory).await.unwrap();
+    client.list_records().await.unwrap();
+    (client
+        .record_receipt(&receipt, ReceiptStage::Accepted)
+        .await)
+        .unwrap();
+    client.shut_down().await;
+    for _ in 0..2 {
+        fixture.start_node().await;
+        for summary in fixture.wait_until_both_idle(0).await {
+            assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000 + FORWARD_MSAT);
+        }
+        let payment = Payment {
+            payment_hash: Some(compute_payment_hash(&receipt.preimage)),
+            amount_msat: 3 * FORWARD_MSAT,
+            forward: None,
+            ..fixture.build_forward(Resolution::Hold).await
+        };
+        let payment_id = fixture.send_payment(payment).await;
+        assert_eq!(
+            fixture.wait_for_outcome(payment_id).await,
+            HtlcChange::Failed
+        );
+        fixture.wait_until_both_idle(0).await;
+        fixture.cluster.kill(Process::Node);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bitcoin::{Network, OutPoint, constants::genesis_block};
 use lnquorum_testkit::cluster::LocalCluster;
-use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::ledger::{Behavior, LedgerClient};
 use lnquorum_testkit::peers::{
     ChannelEvent, Command, Dialer, EventKind, PeerOptions, Peers, PeersConfig,
 };
@@ -16,6 +16,10 @@ pub fn get_genesis_outpoint() -> OutPoint {
 
 /// Has a new peer with `seed` get `funding_signed` for a channel on `outpoint`, and then leave.
 pub async fn open_misfunded_channel(cluster: &LocalCluster, seed: u64, outpoint: OutPoint) {
+    // The node accepts a spent outpoint only while it cannot look that up.
+    let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
+    let behavior = Behavior::default().with_error("gettxout", -32603, "Internal error");
+    ledger.set_behavior(&behavior).await.unwrap();
     let mut peers = Peers::start(PeersConfig {
         dialer: Dialer::for_addresses(vec![cluster.get_node_config().peer_listen]),
         node_id: cluster.load_node_key().unwrap().get_node_id(),
@@ -48,5 +52,6 @@ pub async fn open_misfunded_channel(cluster: &LocalCluster, seed: u64, outpoint:
         }
     })
     .await;
+    ledger.set_behavior(&Behavior::default()).await.unwrap();
     assert_eq!(named_outpoint, outpoint);
 }

@@ -1,12 +1,16 @@
-# A restarted gateway recorded a preimage for one part only
+# A restarted gateway misjudged which parts were accepted
 
-**Found by** a model-run test of the gateway.
+**Found by** model-run tests of the gateway.
 
 **Symptom.** Two parts passed `RequestAllowance`, and the gateway restarted. `RecordPreimage` for one left the other without a record.
 
 **Cause.** The set of accepted parts was only in memory.
 
-**Fix.** At its start the gateway takes each unrouted incoming HTLC with a certified allowance as accepted.
-It also takes each irrevocable one that needs no allowance, because a fulfillment of that part reveals the preimage of the others. A part whose sibling was refused is restored until the node fails it.
+**Failed attempt.** The gateway took each HTLC with an allowance as accepted. But it requests one for every new HTLC, so it claimed a duplicate that its caller meant to fail, and closed that channel. It also missed trimmed parts, which need no allowance.
 
-**Tests.** The cases `gateway/gateway_restart_forgets_parts` and `gateway/gateway_restart_forgets_trimmed_part`.
+**Fix.** `RequestAllowance` stores the acceptance on an update quorum, as a receipt without a preimage. A later process reads it before it records a preimage for that hash. A routed HTLC is no part.
+A part whose sibling was refused before the restart counts as accepted until the caller fails it.
+
+**Cost.** One synced round in each first `RequestAllowance` of a part.
+
+**Tests.** The cases `gateway/gateway_restart_forgets_parts`, `gateway/gateway_restart_forgets_trimmed_part` and `gateway/gateway_restart_accepts_unrequested_htlc`.

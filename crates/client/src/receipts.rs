@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Operation, PreimageHeights, Receipt,
-    ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response, Rule, Slot, Update,
+    ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response, Rule, Slot, Source, Update,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -43,6 +43,19 @@ struct ReceiptReports {
     reporters: BTreeMap<ReceiptHeader, VoterSet>,
 }
 
+impl ReceiptReports {
+    /// Returns the number of voters that report the payment of `header`, at any stage.
+    fn count_reporters(&self, header: &ReceiptHeader) -> usize {
+        let matches = self.reporters.iter().filter(|(other, _)| {
+            other.payment_hash == header.payment_hash && other.sources == header.sources
+        });
+        (matches
+            .flat_map(|(_, voters)| voters.iter())
+            .collect::<VoterSet>())
+        .len()
+    }
+}
+
 fn remove_epoch(header: &ReceiptHeader) -> ReceiptHeader {
     ReceiptHeader {
         epoch: None,
@@ -59,7 +72,7 @@ impl Client {
         // A disclosed receipt has no deadlines, and can have finished sources.
         let min_expiry = match stage {
             ReceiptStage::Disclosed => Some(0),
-            _ => self.find_min_expiry(receipt),
+            _ => self.find_min_expiry(&receipt.sources),
         };
         let min_expiry = min_expiry.ok_or_else(|| {
             let violation = Rule::HtlcPreimage.build_violation("live sources", "an ended one");
@@ -72,24 +85,64 @@ impl Client {
             sources: receipt.sources.clone(),
             min_expiry,
         };
+        (self.write_receipt(header, &receipt.preimage, self.list_live_slots(receipt))).await
+    }
+
+    /// Stores on an update quorum that `source`, with `htlc`, is a part of a payment whose preimage this
+    /// process lacks. The record is an accepted receipt that encrypts the hash instead.
+    pub async fn record_payment_part(&self, source: Source, htlc: &Htlc) -> Result<()> {
+        let header = ReceiptHeader {
+            stage: ReceiptStage::Accepted,
+            epoch: self.get_proposal_epoch().ok().map(|claim| claim.epoch),
+            payment_hash: htlc.payment_hash,
+            sources: vec![source],
+            min_expiry: htlc.cltv_expiry,
+        };
+        (self.write_receipt(header, &htlc.payment_hash, [source.slot].into())).await
+    }
+
+    /// Returns the sources of the receipts and [parts](Self::record_payment_part) in `slot`, from a
+    /// close quorum.
+    pub async fn read_payment_parts(&self, slot: Slot) -> Result<BTreeSet<Source>> {
+        let reports = (self.read_encrypted_receipts(slot, self.cluster().quorums().close)).await?;
+        let authentic = reports.receipts.iter().filter(|encrypted| {
+            self.decrypt_secret(encrypted).is_some()
+                || reports.count_reporters(&encrypted.header) >= self.get_signer_count()
+        });
+        Ok((authentic.flat_map(|encrypted| encrypted.header.sources.iter().copied())).collect())
+    }
+
+    /// Returns the receipts of replaced node keys that K voters of an update quorum report for `slot`.
+    /// A watchtower can still disclose them, so fail no source before [`Self::get_header_status`] allows it.
+    pub async fn read_undecryptable_receipts(&self, slot: Slot) -> Result<BTreeSet<ReceiptHeader>> {
+        let reports = (self.read_encrypted_receipts(slot, self.cluster().quorums().update)).await?;
+        let undecryptable = reports.receipts.iter().filter(|encrypted| {
+            self.decrypt_secret(encrypted).is_none()
+                && reports.count_reporters(&encrypted.header) >= self.get_signer_count()
+        });
+        Ok((undecryptable.map(|encrypted| encrypted.header.clone())).collect())
+    }
+
+    async fn write_receipt(
+        &self,
+        header: ReceiptHeader,
+        secret: &[u8; 32],
+        slots: BTreeSet<Slot>,
+    ) -> Result<()> {
         let (settings, context) = (self.get_settings(), header.compute_digest());
         let watchtower_keys =
-            (settings.watchtower_keys.iter()).filter(|_| stage >= ReceiptStage::Released);
+            (settings.watchtower_keys.iter()).filter(|_| header.stage >= ReceiptStage::Released);
         let identity = &self.shared.options.identity;
         let rng = &mut StdRng::from_seed(self.generate_randomness());
         // Nobody holds an exchange key of small order, so its error only omits a ciphertext.
         let ciphertexts = (std::iter::once(&settings.node_key).chain(watchtower_keys))
-            .filter_map(|key| {
-                identity
-                    .encrypt_secret(key, &context, &receipt.preimage, rng)
-                    .ok()
-            })
+            .filter_map(|key| identity.encrypt_secret(key, &context, secret, rng).ok())
             .collect();
         let encrypted = &Arc::new(EncryptedReceipt {
             header,
             ciphertexts,
         });
-        let writes = self.list_live_slots(receipt).into_iter().map(async |slot| {
+        let writes = slots.into_iter().map(async |slot| {
             let request = Request::RecordReceipt {
                 slot,
                 sequence: self.require_state(slot)?.sequence,
@@ -134,7 +187,16 @@ impl Client {
 
     /// Judges `receipt` by the certified states, at the higher of this view's and K voters' heights.
     pub fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {
-        let Some(min_expiry) = self.find_min_expiry(receipt) else {
+        self.get_sources_status(&receipt.sources)
+    }
+
+    /// Like [`Self::get_receipt_status`], for a receipt whose preimage is unknown.
+    pub fn get_header_status(&self, header: &ReceiptHeader) -> ReceiptStatus {
+        self.get_sources_status(&header.sources)
+    }
+
+    fn get_sources_status(&self, sources: &[Source]) -> ReceiptStatus {
+        let Some(min_expiry) = self.find_min_expiry(sources) else {
             return ReceiptStatus::Unclaimable;
         };
         let confirmed_height = self.get_confirmed_height();
@@ -250,12 +312,17 @@ impl Client {
         Ok(reported)
     }
 
-    fn decrypt_receipt(&self, encrypted: &EncryptedReceipt) -> Option<Receipt> {
-        let preimage = self.shared.options.identity.decrypt_secret(
+    fn decrypt_secret(&self, encrypted: &EncryptedReceipt) -> Option<[u8; 32]> {
+        self.shared.options.identity.decrypt_secret(
             &self.get_settings().node_key,
             &encrypted.header.compute_digest(),
             &encrypted.ciphertexts,
-        )?;
+        )
+    }
+
+    fn decrypt_receipt(&self, encrypted: &EncryptedReceipt) -> Option<Receipt> {
+        let preimage = (self.decrypt_secret(encrypted))
+            .filter(|secret| compute_payment_hash(secret) == encrypted.header.payment_hash)?;
         let sources = encrypted.header.sources.clone();
         Some(Receipt { preimage, sources })
     }
@@ -289,7 +356,7 @@ impl Client {
     }
 
     /// Applies the released receipts of `slot` whose records are incomplete to `preimages`. It
-    /// discloses those that are due or begun, unless they have timed out. It removes the preimages of
+    /// discloses those that are due or begun, unless they have timed out or lost a part. It removes the preimages of
     /// the others, and returns their receipts, each with whether missing reports could complete it.
     pub(crate) async fn apply_receipts(
         &self,
@@ -325,10 +392,9 @@ impl Client {
             let height = tally.get_ledger_height().unwrap_or(u32::MAX);
             // The voters' views can lag, so a first disclosure also needs the reader's own height.
             let own_height = ledger.get_height();
-            let is_due = own_height.is_some()
-                && height >= deadlines.due_height
-                && self.find_min_expiry(&receipt).is_some();
-            let is_timely = height.max(own_height.unwrap_or(0)) < deadlines.timeout_height;
+            let is_due = own_height.is_some() && height >= deadlines.due_height;
+            let is_timely = height.max(own_height.unwrap_or(0)) < deadlines.timeout_height
+                && self.find_min_expiry(&receipt.sources).is_some();
             let has_disclosed_stage = (receipts.iter()).any(|(header, other)| {
                 header.stage == ReceiptStage::Disclosed
                     && other.preimage == receipt.preimage
@@ -370,9 +436,9 @@ impl Client {
         Ok(withheld)
     }
 
-    /// Returns the earliest expiry of the sources of `receipt`, unless one has failed or finished.
-    fn find_min_expiry(&self, receipt: &Receipt) -> Option<u32> {
-        let expiries = receipt.sources.iter().map(|source| {
+    /// Returns the earliest expiry of `sources`, unless one has failed or finished.
+    fn find_min_expiry(&self, sources: &[Source]) -> Option<u32> {
+        let expiries = sources.iter().map(|source| {
             let state = self.get_state(source.slot)?;
             let live = (state.channel.as_ref()?).find_htlc(Side::Remote, source.htlc_id)?;
             (live.removal.is_none() || live.is_fulfilled()).then_some(live.htlc.cltv_expiry)

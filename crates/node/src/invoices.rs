@@ -9,7 +9,7 @@ use std::time::Duration;
 use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Evidence, MAX_RECEIPT_SOURCE_COUNT, Receipt, ReceiptStage, SlotState, Source,
+    Evidence, MAX_RECEIPT_SOURCE_COUNT, Receipt, ReceiptHeader, ReceiptStage, SlotState, Source,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::payment_store::{PaymentStore, Record};
 use crate::receipts::{
     Claimability, build_receipt, check_part, decide_receipt, fetch_receipts, find_part,
-    list_live_htlcs,
+    list_live_htlcs, list_waiting_sources, wait_for_preimage,
 };
 
 /// How long the parts of a payment wait for the rest.
@@ -162,8 +162,18 @@ pub(crate) async fn restore_receipts(node: Arc<Node>) {
     for (receipt, stage) in fetched.receipts {
         receipts.push((receipt, Some(stage), ReceiptRecord::Absent));
     }
+    let (mut entries, mut undecryptable) = (node.invoices.entries.lock(), Vec::new());
+    for header in fetched.undecryptable {
+        match entries.get(&header.payment_hash) {
+            Some(&Entry { preimage, .. }) => {
+                let sources = header.sources;
+                let stage = Some(ReceiptStage::Accepted);
+                receipts.push((Receipt { preimage, sources }, stage, ReceiptRecord::Absent));
+            }
+            None => undecryptable.push(header),
+        }
+    }
     let reported_preimages = BTreeSet::from_iter(receipts.iter().map(|item| item.0.preimage));
-    let mut entries = node.invoices.entries.lock();
     for entry in entries.values_mut() {
         let Status::Restored(sources) = &entry.status else {
             continue;
@@ -202,7 +212,8 @@ pub(crate) async fn restore_receipts(node: Arc<Node>) {
     }
     drop(entries);
     let sources = (receipts.iter()).flat_map(|(receipt, ..)| list_live_sources(&node, receipt));
-    let sources = BTreeSet::from_iter(sources);
+    let waiting = (undecryptable.iter()).flat_map(|header| list_waiting_sources(&node, header));
+    let sources = BTreeSet::from_iter(sources.chain(waiting));
     let mut restoration = node.invoices.restoration.lock();
     if let Restoration::Pending(parts) = &*restoration {
         for (source, htlc) in parts.iter().filter(|(source, _)| !sources.contains(source)) {
@@ -213,6 +224,27 @@ pub(crate) async fn restore_receipts(node: Arc<Node>) {
     for (receipt, stage, record) in receipts {
         tokio::spawn(settle_invoice(node.clone(), receipt, stage, record));
     }
+    for header in undecryptable {
+        tokio::spawn(settle_undecryptable_receipt(node.clone(), header));
+    }
+}
+
+/// Fulfills all parts of a replaced node key's receipt if another process discloses it, or fails all.
+async fn settle_undecryptable_receipt(node: Arc<Node>, header: ReceiptHeader) -> io::Result<()> {
+    let Some(preimage) = wait_for_preimage(&node, &header).await else {
+        for source in list_waiting_sources(&node, &header) {
+            fail_part(&node, source, &MPP_TIMEOUT);
+        }
+        return Ok(());
+    };
+    let (sources, stage) = (header.sources, Some(ReceiptStage::Accepted));
+    settle_invoice(
+        node,
+        Receipt { preimage, sources },
+        stage,
+        ReceiptRecord::Absent,
+    )
+    .await
 }
 
 /// Fulfills the irrevocable incoming `htlc` of the channel with `state` once its invoice has the

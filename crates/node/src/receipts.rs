@@ -14,7 +14,7 @@ use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::{ClientError, ReceiptStatus, ReportedReceipts};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    LiveHtlc, MIN_CLAIM_BLOCKS, Receipt, ReceiptStage, Refusal, SlotState, Source,
+    LiveHtlc, MIN_CLAIM_BLOCKS, Receipt, ReceiptHeader, ReceiptStage, Refusal, SlotState, Source,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -34,6 +34,8 @@ const MAX_CONCURRENT_READ_COUNT: usize = 16;
 pub(crate) struct FetchedReceipts {
     /// The receipts, of which no two have a common source.
     pub receipts: Vec<(Receipt, ReceiptStage)>,
+    /// The receipts of replaced node keys, which share no source with another.
+    pub undecryptable: Vec<ReceiptHeader>,
     /// The other HTLCs that have a recorded preimage, by that preimage.
     pub disclosed_sources: BTreeMap<[u8; 32], BTreeSet<Source>>,
 }
@@ -104,7 +106,8 @@ async fn record_disclosure(
 ) -> Result<(), ClientError> {
     let preimage_write = node.client.record_receipt_preimage(receipt);
     if stage.is_none() {
-        // The voters may have a receipt of a replaced node key. They admit that of one part in any case.
+        // Fewer than K voters may have reported a receipt of a replaced node key.
+        // They admit that of one part in any case.
         preimage_write.await?;
         for &source in &receipt.sources {
             let (preimage, sources) = (receipt.preimage, vec![source]);
@@ -297,7 +300,16 @@ async fn try_fetch_receipts(node: &Node) -> Result<FetchedReceipts, ClientError>
             fetched.receipts.push((receipt, header.stage));
         }
     }
-    // A preimage has no receipt if format 4 or a replaced node key has recorded it.
+    let reads = (states.iter()).map(|state| client.read_undecryptable_receipts(state.slot));
+    let reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READ_COUNT);
+    let headers: BTreeSet<_> = reads.try_concat().await?;
+    for header in headers.into_iter().rev() {
+        if !(header.sources.iter()).any(|source| covered_sources.contains(source)) {
+            covered_sources.extend(header.sources.iter().copied());
+            fetched.undecryptable.push(header);
+        }
+    }
+    // A preimage has no receipt if format 4 has recorded it, or too few voters report that of a replaced key.
     let voter_count = client.cluster().quorums().close;
     let recorded = client
         .list_preimages_of(states.clone(), voter_count)
@@ -324,6 +336,45 @@ async fn try_fetch_receipts(node: &Node) -> Result<FetchedReceipts, ClientError>
         }
     }
     Ok(fetched)
+}
+
+/// Waits until a voter has the preimage of the undecryptable `header`. Returns `None` once its parts
+/// may fail without that.
+pub(crate) async fn wait_for_preimage(node: &Node, header: &ReceiptHeader) -> Option<[u8; 32]> {
+    let client = &node.client;
+    let slots = BTreeSet::from_iter(header.sources.iter().map(|source| source.slot));
+    loop {
+        // The read follows the status, so that it includes every disclosure that began in time.
+        let status = client.get_header_status(header);
+        let states = Vec::from_iter(slots.iter().filter_map(|&slot| client.get_state(slot)));
+        let voter_count = client.cluster().quorums().close;
+        match (client.list_preimage_heights(states, voter_count, &node.follower)).await {
+            Ok(listing) => {
+                let recorded =
+                    (listing.heights.values().flat_map(BTreeMap::keys)).map(|item| item.preimage);
+                let withheld = (listing.withheld_receipts.iter()).map(|receipt| receipt.preimage);
+                let preimage = (recorded.chain(withheld))
+                    .find(|preimage| compute_payment_hash(preimage) == header.payment_hash);
+                if preimage.is_some() || status == ReceiptStatus::Unclaimable {
+                    return preimage;
+                }
+            }
+            Err(error) => tracing::debug!(%error, "cannot read the recorded preimages; retrying"),
+        }
+        wait_before_retry(node).await;
+    }
+}
+
+/// Lists the sources of `header` that have its hash, and neither a route nor a removal.
+pub(crate) fn list_waiting_sources(node: &Node, header: &ReceiptHeader) -> Vec<Source> {
+    let is_waiting = |source: &Source| {
+        node.client.get_state(source.slot).is_some_and(|state| {
+            list_unrouted_htlcs(&state).any(|live| {
+                live.htlc.id == source.htlc_id && live.htlc.payment_hash == header.payment_hash
+            })
+        })
+    };
+    header.sources.iter().copied().filter(is_waiting).collect()
 }
 
 /// Lists the incoming HTLCs of `state` that have neither a route nor a removal.

@@ -405,6 +405,26 @@ async fn fulfilled_part_proves_the_disclosure_of_a_timed_out_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reader_does_not_complete_a_disclosure_after_a_part_has_failed() {
+    let (cluster, first) = start_with_htlc().await;
+    let second = TestChannel::open(&cluster, &first.client).await;
+    commit_htlc(&second).await;
+    let (htlc_id, preimage) = (0, PREIMAGE);
+    let sources = Vec::from([first.slot, second.slot].map(|slot| Source { slot, htlc_id }));
+    let receipt = Receipt { preimage, sources };
+    let release = first
+        .client
+        .record_receipt(&receipt, ReceiptStage::Released);
+    release.await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    record_first_part(&cluster, &receipt, &[0]);
+    (second.sign_remote(vec![Update::Fail { htlc_id }]).await).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    assert_eq!(count_disks_with_preimage(&cluster), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn recovery_is_told_which_receipts_have_fewer_than_k_records() {
     for (voters, slot_count) in [(&[0, 1][..], 0), (&[0, 1, 2], 2)] {
         let (cluster, client, receipt) = start_with_released_receipt().await;

@@ -54,6 +54,8 @@ pub(crate) struct Service {
     /// The slots without a channel, by the `request_id` that reserved them.
     reservations: Mutex<HashMap<Vec<u8>, Arc<Reservation>>>,
     accepted_parts: Mutex<payment_parts::AcceptedParts>,
+    /// The HTLCs from before the start whose acceptance is not yet read. It is locked after `accepted_parts`.
+    earlier_htlcs: Mutex<payment_parts::AcceptedParts>,
 }
 
 impl Service {
@@ -71,6 +73,7 @@ impl Service {
             onchain,
             started: CancellationToken::new(),
             accepted_parts: Mutex::default(),
+            earlier_htlcs: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };
@@ -81,7 +84,7 @@ impl Service {
     pub async fn start(&self, events: mpsc::Receiver<OnChainEvent>) -> AbortOnDropHandle<()> {
         self.client.wait_until_recovered().await;
         let task = self.supervise_resolver(events);
-        self.restore_accepted_parts();
+        self.collect_earlier_htlcs();
         self.started.cancel();
         task
     }

@@ -21,28 +21,44 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) type AcceptedParts = BTreeMap<Source, [u8; 32]>;
 
 impl Service {
-    /// Restores the parts that an earlier process accepted: the unrouted HTLCs that have an allowance,
-    /// or need none and so leave no record of their acceptance.
-    pub(super) fn restore_accepted_parts(&self) {
-        let limits = &self.client.get_settings().limits;
+    /// Notes the HTLCs that an earlier process may have accepted.
+    pub(super) fn collect_earlier_htlcs(&self) {
         for state in self.client.list_states() {
-            let Some(channel) = &state.channel else {
-                continue;
-            };
-            for live in &channel.htlcs {
+            for live in state.channel.iter().flat_map(|channel| &channel.htlcs) {
                 let (slot, htlc_id) = (state.slot, live.htlc.id);
-                let source = Source { slot, htlc_id };
-                if live.htlc.offerer == Side::Remote
-                    && live.get_route().is_none()
-                    && match limits.describe_incoming(slot, channel, &live.htlc, None) {
-                        Some(_) => self.client.has_htlc_allowance(source),
-                        None => channel.is_irrevocable(live),
-                    }
-                {
-                    (self.accepted_parts.lock()).insert(source, live.htlc.payment_hash);
+                if live.htlc.offerer == Side::Remote && live.get_route().is_none() {
+                    (self.earlier_htlcs.lock())
+                        .insert(Source { slot, htlc_id }, live.htlc.payment_hash);
                 }
             }
         }
+    }
+
+    /// Reads from the voters which of the earlier HTLCs with `payment_hash` were accepted.
+    async fn restore_accepted_parts(&self, payment_hash: [u8; 32]) -> Result<(), ClientError> {
+        let sources = Vec::from_iter(
+            (self.earlier_htlcs.lock().iter())
+                .filter_map(|(&source, hash)| (*hash == payment_hash).then_some(source)),
+        );
+        for source in sources {
+            let is_accepted = self.find_unfailed_htlc(source).is_some()
+                && (self.client.read_payment_parts(source.slot).await?).contains(&source);
+            let mut parts = self.accepted_parts.lock();
+            if self.earlier_htlcs.lock().remove(&source).is_some() && is_accepted {
+                parts.insert(source, payment_hash);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores on the voters that `source` is accepted, for a later process.
+    pub(super) async fn record_accepted_part(&self, source: Source) -> CallResult<()> {
+        let is_recorded = self.accepted_parts.lock().contains_key(&source);
+        if let Some(live) = self.find_unfailed_htlc(source).filter(|_| !is_recorded) {
+            (self.client.record_payment_part(source, &live.htlc).await)
+                .map_err(|error| CallError::from_action(&error, Action::Retry))?;
+        }
+        Ok(())
     }
 
     /// Notes the final result of `RequestAllowance` for `source`. A refusal ends its whole payment.
@@ -55,6 +71,8 @@ impl Service {
             (is_accepted || *payment_hash != live.htlc.payment_hash)
                 && self.find_unfailed_htlc(part).is_some()
         });
+        (self.earlier_htlcs.lock())
+            .retain(|_, payment_hash| is_accepted || *payment_hash != live.htlc.payment_hash);
         parts.extend(is_accepted.then_some((source, live.htlc.payment_hash)));
     }
 
@@ -64,6 +82,12 @@ impl Service {
         slot: Slot,
         preimages: &[HtlcPreimage],
     ) -> Result<(), ClientError> {
+        for item in preimages {
+            let source = item.htlc_id.map(|htlc_id| Source { slot, htlc_id });
+            if let Some(live) = source.and_then(|source| self.find_unfailed_htlc(source)) {
+                self.restore_accepted_parts(live.htlc.payment_hash).await?;
+            }
+        }
         let receipts = preimages
             .iter()
             .filter_map(|item| self.build_receipt(slot, item));
@@ -104,12 +128,15 @@ impl Service {
                 .filter_map(|(&part, hash)| (*hash == payment_hash).then_some(part)),
         );
         sources.retain(|&part| self.find_unfailed_htlc(part).is_some());
-        (sources.len() > 1).then_some(Receipt { preimage, sources })
+        (sources.len() > 1 && sources.contains(&Source { slot, htlc_id }))
+            .then_some(Receipt { preimage, sources })
     }
 
+    /// Returns `None` for a forward too, which is no part of a payment.
     fn find_unfailed_htlc(&self, source: Source) -> Option<LiveHtlc> {
         let state = self.client.get_state(source.slot)?;
         let live = (state.channel.as_ref()?).find_htlc(Side::Remote, source.htlc_id)?;
-        (live.removal.is_none() || live.is_fulfilled()).then(|| live.clone())
+        (live.get_route().is_none() && (live.removal.is_none() || live.is_fulfilled()))
+            .then(|| live.clone())
     }
 }

@@ -199,10 +199,13 @@ impl Service {
         match self.try_accept_part(source).await? {
             Err(ClientError::Rejected(Refusal::NotYet(_))) => {
                 self.client.wait_for_allowances(&[source]).await;
-                Ok(self.try_accept_part(source).await??)
+                self.try_accept_part(source).await??
             }
-            result => Ok(result?),
+            result => result?,
         }
+        self.record_accepted_part(source).await?;
+        // The part may have turned unclaimable during that write.
+        Ok(self.try_accept_part(source).await??)
     }
 
     /// Returns the client's decision on the slot's latest state. It holds the slot's lock only for that.

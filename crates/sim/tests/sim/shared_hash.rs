@@ -179,7 +179,7 @@ fn route_of_a_forward_that_only_the_version_of_a_ballot_has_stays() {
     };
     let [pending, chosen] = [false, true].map(|stores_secret| {
         let failure = stores_secret.then_some(Update::Fail { htlc_id: 0 });
-        let updates = Vec::from_iter(failure.into_iter().chain([update.clone()]));
+        let updates = Vec::from_iter(failure.into_iter().chain([update]));
         let operations = outgoing.build_merged_step(node, stores_secret, updates);
         node.prepare_step(2, operations.unwrap())
     });

@@ -15,8 +15,7 @@ A new approval does not override an approved part with an unknown outcome. A cha
 
 **Cost.** One more step on slot 0 for a paid approved part, and two for an unapproved part, which now needs that slot too. Slot 0 grows by 98 bytes a part, to 800 KB.
 
-**Still open.** A state is bounded, so the voters keep 8,192 parts. An older hash is paid again by a host that never saw its record. A Bloom filter of older hashes was rejected by reasoning:
-its false positives need an override, and by default every payment has an approval. A complete fix needs an unbounded, replicated store on the voters, and was not tried.
+The voters keep 8,192 parts; [older ones](old_hash_is_paid_again.md) enter a filter.
 
 **Tests.** The case `node/lost_history_pays_twice`; `hash_is_paid_once_under_the_daily_limit`, `process_with_an_earlier_clock_reuses_no_ticket` and
-`full_table_drops_the_paid_approval_that_expires_first`. `every_paid_part_keeps_its_record` is expected to fail.
+`full_table_drops_the_paid_approval_that_expires_first`.

@@ -104,7 +104,10 @@ impl Invoices {
                             (Status::Restored(sources), true);
                     }
                 }
-                Record::Receipt { .. } | Record::Part(_) | Record::FeePolicy { .. } => {}
+                Record::Receipt { .. }
+                | Record::Part(_)
+                | Record::FeePolicy { .. }
+                | Record::Coverage(_) => {}
             }
         }
         Ok(invoices)

@@ -5,11 +5,14 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Backing, PaymentRecord, Route, Slot, Ticket};
+use lnquorum_protocol::{Backing, PaymentFilter, PaymentRecord, Route, Slot, SlotState, Ticket};
 use parking_lot::Mutex;
 
 use crate::channel::{Offer, Outcome};
 use crate::payment_store::{PaymentStore, Record, TABLE};
+
+/// The steps of slot 0 after which [`Coverage::sequence`] is stored again.
+const COVERAGE_INTERVAL_STEPS: u64 = 1024;
 
 /// The parts of the node's own payments.
 pub struct PaymentHistory {
@@ -17,6 +20,17 @@ pub struct PaymentHistory {
     parts: Mutex<BTreeMap<PartKey, Part>>,
     /// The hashes that a call is paying.
     active_hashes: Mutex<BTreeSet<[u8; 32]>>,
+    coverage: Mutex<Coverage>,
+}
+
+/// Which of the voters' records the history has.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Coverage {
+    /// Each record from before this step of slot 0 is in the history or in `missed_hashes`.
+    sequence: u64,
+    /// The voters' filter at the last start before which they had evicted a record that this history
+    /// never saw. Later payments do not fill this copy.
+    missed_hashes: PaymentFilter,
 }
 
 pub(crate) type PartKey = ([u8; 32], Slot, Ticket);
@@ -66,17 +80,82 @@ impl Drop for PaymentGuard<'_> {
 impl PaymentHistory {
     /// Loads the history from `store`.
     pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
-        let mut parts = BTreeMap::new();
+        let (mut parts, mut coverage) = (BTreeMap::new(), Coverage::default());
         for record in store.read_records()? {
-            if let Record::Part(part) = record {
-                parts.insert(part.get_key(), part);
+            match record {
+                Record::Part(part) => drop(parts.insert(part.get_key(), part)),
+                Record::Coverage(stored) => coverage = stored,
+                _ => {}
             }
         }
         Ok(Self {
             store,
             parts: Mutex::new(parts),
             active_hashes: Mutex::default(),
+            coverage: Mutex::new(coverage),
         })
+    }
+
+    /// Tells whether `payment_hash` may have a record that the voters evicted before this history saw it.
+    pub(crate) fn may_have_missed(&self, payment_hash: &[u8; 32]) -> bool {
+        self.coverage.lock().missed_hashes.may_contain(payment_hash)
+    }
+
+    /// Stores the records in `state` of slot 0, so that they outlast the voters' copies. Call it at the start.
+    pub(crate) async fn import_state(&self, state: &SlotState) -> io::Result<()> {
+        let (records, mut writes) = (&state.payments.records, Vec::new());
+        for record in records.iter() {
+            let part = Part {
+                payment_hash: record.payment_hash,
+                route: record.route,
+                is_approved: record.is_approved,
+                status: (record.preimage).map_or(PartStatus::Pending, |_| PartStatus::Fulfilled),
+                preimage: record.preimage.unwrap_or_default(),
+            };
+            let mut parts = self.parts.lock();
+            let known_status = parts.get(&part.get_key()).map(|known| known.status);
+            if known_status.is_none_or(|status| record.preimage.is_some() && status != part.status)
+            {
+                parts.insert(part.get_key(), part);
+                writes.push(Record::Part(part));
+            }
+        }
+        if let Some(evicted) = records.get_evicted() {
+            let mut coverage = self.coverage.lock();
+            if evicted.max_sequence >= coverage.sequence {
+                coverage.missed_hashes = evicted.filter.clone();
+            }
+        }
+        if !writes.is_empty() || records.get_evicted().is_some() {
+            writes.push(self.raise_coverage(state));
+            let encoded = writes.iter().map(|record| {
+                let (key, value) = record.encode()?;
+                Ok((TABLE, key, Some(value)))
+            });
+            self.store
+                .commit_writes(encoded.collect::<io::Result<_>>()?)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Notes `state`, the result of this process's step after [`Self::import_state`]. The history has
+    /// each part before its record is certified.
+    pub(crate) async fn record_own_step(&self, state: &SlotState) {
+        let sequence = self.coverage.lock().sequence;
+        let evicted = state.payments.records.get_evicted();
+        if (state.sequence >= sequence + COVERAGE_INTERVAL_STEPS
+            || evicted.is_some_and(|evicted| evicted.max_sequence >= sequence))
+            && let Err(error) = self.store.write_record(self.raise_coverage(state)).await
+        {
+            tracing::error!("cannot store the coverage of the payments: {error}");
+        }
+    }
+
+    fn raise_coverage(&self, state: &SlotState) -> Record {
+        let mut coverage = self.coverage.lock();
+        coverage.sequence = state.sequence + 1;
+        Record::Coverage(coverage.clone())
     }
 
     /// Starts a payment unless an earlier part of `payment_hash` may have been paid. `certified_parts`
@@ -139,32 +218,6 @@ impl PaymentHistory {
         (parts.values().map(|part| part.to_record()))
             .filter(|record| record.preimage.is_some())
             .collect()
-    }
-
-    /// Stores those of `records` that are fulfilled, so that they outlast the voters' copies.
-    pub(crate) async fn import_paid_records(&self, records: Vec<PaymentRecord>) -> io::Result<()> {
-        let mut writes = Vec::new();
-        for record in records {
-            let Some(preimage) = record.preimage else {
-                continue;
-            };
-            let part = Part {
-                payment_hash: record.payment_hash,
-                route: record.route,
-                is_approved: record.is_approved,
-                status: PartStatus::Fulfilled,
-                preimage,
-            };
-            let previous = self.parts.lock().insert(part.get_key(), part);
-            if previous.is_none_or(|previous| previous.status != PartStatus::Fulfilled) {
-                let (key, value) = Record::Part(part).encode()?;
-                writes.push((TABLE, key, Some(value)));
-            }
-        }
-        match writes.is_empty() {
-            true => Ok(()),
-            false => self.store.commit_writes(writes).await,
-        }
     }
 
     /// Records `offer` durably. No channel may get it before.

@@ -4,9 +4,7 @@
 use std::time::Duration;
 
 use lnquorum_client::{ClientError, StepRequest};
-use lnquorum_protocol::{
-    Evidence, MAX_PAYMENT_RECORD_COUNT, Operation, PAYMENT_SLOT, PaymentRecord, PaymentRecords,
-};
+use lnquorum_protocol::{Evidence, Operation, PAYMENT_SLOT, PaymentRecord, PaymentRecords};
 
 use crate::channel::{Offer, Outcome};
 use crate::node::Node;
@@ -65,14 +63,17 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
     outcome
 }
 
-/// Certifies the paid parts that only the history has, such as those of format 4, while there is room.
+/// Certifies the paid parts that only the history has, such as those of format 4.
 pub(crate) async fn certify_history(node: &Node) {
     let records = get_records(node);
     let mut missing = node.payment_history.list_paid_records();
-    missing.retain(|paid| records.find_record(paid.payment_hash, paid.route).is_none());
+    missing.retain(|paid| {
+        records.find_record(paid.payment_hash, paid.route).is_none()
+            && (records.get_evicted())
+                .is_none_or(|evicted| !evicted.filter.may_contain(&paid.payment_hash))
+    });
     missing.sort_by_key(|paid| paid.route.cltv_expiry);
-    let free_count = MAX_PAYMENT_RECORD_COUNT.saturating_sub(records.iter().count());
-    certify_records(node, &missing[missing.len().saturating_sub(free_count)..]).await;
+    certify_records(node, &missing).await;
 }
 
 async fn certify_records(node: &Node, records: &[PaymentRecord]) {
@@ -100,13 +101,15 @@ pub(crate) async fn submit_table_step(
     operations: Vec<Operation>,
 ) -> Result<(), ClientError> {
     node.client.reserve_payment_slot().await?;
-    node.client
+    let step = node
+        .client
         .submit(StepRequest {
             slot: PAYMENT_SLOT,
             operations,
             note: Vec::new(),
             peer_nonce: None,
         })
-        .await
-        .map(drop)
+        .await?;
+    node.payment_history.record_own_step(&step.state).await;
+    Ok(())
 }

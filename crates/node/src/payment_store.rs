@@ -16,7 +16,7 @@ use tokio::sync::SetOnce;
 
 use crate::fee_policy::FeePolicy;
 use crate::legacy;
-use crate::payment_history::{Part, PartKey};
+use crate::payment_history::{Coverage, Part, PartKey};
 
 const STORE_DIRECTORY: &str = "payments";
 const WATERMARK_FILE: &str = "payments.watermark";
@@ -72,6 +72,7 @@ pub(crate) enum Record {
         payment_hash: [u8; 32],
         sources: Vec<Source>,
     },
+    Coverage(Coverage),
 }
 
 /// The order of the variants makes an invoice load before its receipt.
@@ -81,6 +82,7 @@ enum RecordKey {
     Receipt([u8; 32]),
     Part(PartKey),
     FeePolicy(Option<ChannelId>),
+    Coverage,
 }
 
 impl PaymentStore {
@@ -259,6 +261,7 @@ impl Record {
             Self::Receipt { payment_hash, .. } | Self::LegacyReceipt { payment_hash, .. } => {
                 RecordKey::Receipt(*payment_hash)
             }
+            Self::Coverage(_) => RecordKey::Coverage,
             Self::Part(part) => RecordKey::Part(part.get_key()),
             Self::FeePolicy { channel_id, .. } => RecordKey::FeePolicy(*channel_id),
         };

@@ -118,6 +118,14 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
         Ok(_) | Err(RepeatedPayment::Unknown) => check_approved_parts(node, request.payment_hash)?,
     }
     let _guard = start.map_err(|error| ControlError::Pending(error.to_string()))?;
+    if !request.ignores_old_payments && node.payment_history.may_have_missed(&request.payment_hash)
+    {
+        return Err(ControlError::Pending(
+            "the payment may be paid: this host lacks old payments, and the voters' filter of those matches \
+             the hash; if the recipient confirms that it got nothing, repeat with --ignore-old-payments"
+                .into(),
+        ));
+    }
     let backing = match approval {
         Some(approval) => {
             let result = add_payment(node, &request, approval).await;
@@ -358,10 +366,8 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
     };
     drop(guard);
     let records = Vec::from_iter(state.iter().flat_map(|state| state.payments.records.iter()));
-    if let Err(error) = node
-        .payment_history
-        .import_paid_records(records.clone())
-        .await
+    if let Some(state) = &state
+        && let Err(error) = node.payment_history.import_state(state).await
     {
         tracing::error!("cannot store the payments that the voters record: {error}");
     }

@@ -16,7 +16,7 @@ use crate::{
 pub const MAX_STEP_BYTES: usize = 512 << 10;
 
 /// The largest encoding of a state. Only [`crate::PAYMENT_SLOT`] can come near it.
-pub const MAX_STATE_BYTES: usize = 6400 << 10;
+pub const MAX_STATE_BYTES: usize = 6532 << 10;
 
 /// The largest encoding of all amendments together, which is several thousand of them.
 pub const MAX_AMENDMENTS_BYTES: usize = 4 << 20;

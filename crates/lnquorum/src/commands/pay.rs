@@ -25,6 +25,9 @@ pub struct Args {
     /// The approved payment. Without it, the amount counts against the daily limit.
     #[arg(long)]
     approval: Option<PathBuf>,
+    /// Pay although the hash may be one of the old payments that this host lacks. Ask the recipient first.
+    #[arg(long)]
+    ignore_old_payments: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -33,6 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         payment_hash: args.payment_hash,
         amount_msat: args.amount_msat,
         payload: args.payload.unwrap_or_default(),
+        ignores_old_payments: args.ignore_old_payments,
         approval: match &args.approval {
             Some(path) => borsh::to_vec(&args.node.load_approval(path)?)?,
             None => Vec::new(),

@@ -116,6 +116,9 @@ pub struct PayRequest {
     /// The Borsh encoding of the approval; empty to pay under the daily limit.
     #[serde(default, with = "hex")]
     pub approval: Vec<u8>,
+    /// Whether to pay although the hash matches the filter of old payments that this host lacks.
+    #[serde(default)]
+    pub ignores_old_payments: bool,
 }
 
 /// The state of the whole node.

@@ -6,6 +6,7 @@ mod channel;
 mod charge;
 mod charge_list;
 mod encoding;
+mod evicted_payments;
 mod htlc;
 mod merkle_set;
 mod payment_record;
@@ -23,6 +24,7 @@ pub use allowance_table::*;
 pub use channel::*;
 pub use charge::*;
 pub use charge_list::ChargeList;
+pub use evicted_payments::{EvictedPayments, PaymentFilter};
 pub use htlc::*;
 pub use merkle_set::*;
 pub use payment_record::*;
@@ -95,7 +97,7 @@ const BACKED_TABLE_VERSION: u8 = 3;
 impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
-        if self.records.count_records() > 0 {
+        if !self.records.is_empty() {
             (PAYMENT_RECORDS_TAG, &self.records).serialize(writer)?;
         }
         match &self.allowances {
@@ -183,7 +185,7 @@ impl SlotState {
     /// Returns the digest that a step's header names.
     pub fn compute_digest(&self) -> Digest {
         if let Some((state, records)) = self.split_payment_records() {
-            let digests = [state.compute_digest(), records.get_digest()];
+            let digests = [state.compute_digest(), records.compute_digest()];
             return hash_tagged("lnquorum/slot-state-with-payment-records/v1", &digests);
         }
         match self.abridge_table() {
@@ -193,9 +195,9 @@ impl SlotState {
     }
 
     /// Returns the state without its payment records, and those, if it has any.
-    pub(crate) fn split_payment_records(&self) -> Option<(Self, MerkleSet<SequencedRecord>)> {
-        let mut state = (self.payments.records.count_records() > 0).then(|| self.clone())?;
-        let records = state.payments.records.0.take()?;
+    pub(crate) fn split_payment_records(&self) -> Option<(Self, PaymentRecords)> {
+        let mut state = (!self.payments.records.is_empty()).then(|| self.clone())?;
+        let records = std::mem::take(&mut state.payments.records);
         Some((state, records))
     }
 
@@ -212,7 +214,7 @@ impl PaymentTable {
     /// Returns the length of the encodings of the allowance table's entries and the payment records.
     pub fn count_entry_bytes(&self) -> usize {
         (self.allowances.as_deref()).map_or(0, AllowanceTable::count_entry_bytes)
-            + (self.records.0.as_ref()).map_or(0, MerkleSet::count_entry_bytes)
+            + self.records.count_entry_bytes()
     }
 
     /// Returns the payment with `payment_hash`.

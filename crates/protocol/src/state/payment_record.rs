@@ -1,11 +1,14 @@
 //! The parts of the node's own payments that are paid, or may be. Every node process reads them, so
 //! that none pays a hash that another has paid. They authorize nothing.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Digest, hash_tagged};
 
-use crate::{MerkleSet, Route, SetEntry, Slot, Ticket};
+use crate::{EvictedPayments, MerkleSet, Route, SetEntry, Slot, Ticket};
 
-/// The most records. A further one replaces the oldest.
+/// The most records. A further one replaces the oldest, whose hash enters [`EvictedPayments`].
 pub const MAX_PAYMENT_RECORD_COUNT: usize = 8_192;
 /// The most failed parts, which are kept in addition. A further one replaces the oldest.
 const MAX_FAILED_PART_COUNT: usize = 1_536;
@@ -23,10 +26,13 @@ pub struct PaymentRecord {
     pub preimage: Option<[u8; 32]>,
 }
 
-/// The [`PaymentRecord`]s of [`crate::PAYMENT_SLOT`]. Without any it is `None`, so that a channel's
-/// state allocates nothing for them.
+/// The [`PaymentRecord`]s of [`crate::PAYMENT_SLOT`], and the evicted ones. Each is `None` if
+/// empty, so that a channel's state allocates nothing for them.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct PaymentRecords(pub(crate) Option<MerkleSet<SequencedRecord>>);
+pub struct PaymentRecords(
+    Option<MerkleSet<SequencedRecord>>,
+    Option<Arc<EvictedPayments>>,
+);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SequencedRecord {
@@ -59,6 +65,27 @@ impl PaymentRecords {
     /// Returns the number of records and failed parts.
     pub fn count_records(&self) -> usize {
         self.0.as_ref().map_or(0, MerkleSet::count_entries)
+    }
+
+    /// Returns the summary of the evicted records, if there are any.
+    pub fn get_evicted(&self) -> Option<&EvictedPayments> {
+        self.1.as_deref()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_none() && self.1.is_none()
+    }
+
+    pub(crate) fn count_entry_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, MerkleSet::count_entry_bytes)
+            + (self.get_evicted()).map_or(0, |evicted| evicted.filter.0.count_entry_bytes())
+    }
+
+    pub(crate) fn compute_digest(&self) -> Digest {
+        let evicted = (self.get_evicted())
+            .map(|evicted| (evicted.max_sequence, evicted.filter.0.get_digest()));
+        let records = self.0.as_ref().map(MerkleSet::get_digest);
+        hash_tagged("lnquorum/payment-records/v1", &(records, evicted))
     }
 
     /// Lists all records.
@@ -154,6 +181,11 @@ impl PaymentRecords {
         if let Some(excess_count) = entries.len().checked_sub(max_count) {
             for entry in entries.select_nth_unstable(excess_count).0 {
                 set.remove(entry);
+                if !is_failed {
+                    let evicted = Arc::make_mut(self.1.get_or_insert_default());
+                    evicted.max_sequence = evicted.max_sequence.max(entry.sequence);
+                    evicted.filter.insert_hash(&entry.record.payment_hash);
+                }
             }
         }
     }
@@ -161,8 +193,6 @@ impl PaymentRecords {
 
 #[cfg(test)]
 mod tests {
-    use lnquorum_crypto::hash_tagged;
-
     use super::*;
     use crate::PaymentTable;
 
@@ -233,12 +263,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the oldest paid part has no record")]
-    fn every_paid_part_keeps_its_record() {
-        let records = build_full_records();
-        assert!(
-            has_record(&records, 0),
-            "the oldest paid part has no record"
-        );
+    fn every_paid_part_keeps_its_record_or_its_hash() {
+        let mut records = build_full_records();
+        // An empty set of records must not drop the evicted ones from the encoding.
+        for record in (1..=LAST_SEQUENCE).map(build_record) {
+            records.remove_record(record.payment_hash, record.route);
+        }
+        let table = PaymentTable {
+            records,
+            ..PaymentTable::default()
+        };
+        let table: PaymentTable = borsh::from_slice(&borsh::to_vec(&table).unwrap()).unwrap();
+        let filter = &table.records.get_evicted().unwrap().filter;
+        assert!(filter.may_contain(&build_record(0).payment_hash));
+        assert!(!filter.may_contain(&build_record(1).payment_hash));
     }
 }

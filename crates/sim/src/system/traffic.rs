@@ -323,6 +323,7 @@ impl System {
             }
             .to_payload(),
             approval: Vec::new(),
+            ignores_old_payments: false,
         };
         (self.account.borrow_mut().payments_msat).insert(request.payment_hash, request.amount_msat);
         for _ in 0..self.simulation.draw_range(1..=2) {

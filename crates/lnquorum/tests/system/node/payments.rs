@@ -1,9 +1,15 @@
 //! The node's own payments, its invoices, and an approved push.
 
+use std::sync::Arc;
+
 use lnquorum_channel::compute_payment_hash;
+use lnquorum_client::{Client, StepRequest};
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_node::control::{Invoice, PaymentReceipt};
-use lnquorum_protocol::{Act, Payment};
-use lnquorum_setup::approve_locally;
+use lnquorum_protocol::{
+    Act, Cluster, MAX_PAYMENT_RECORD_COUNT, Operation, PAYMENT_SLOT, Payment, PaymentRecord, Route,
+};
+use lnquorum_setup::{Name, approve_locally};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Instruction, Resolution};
 
@@ -276,6 +282,140 @@ async fn hash_is_paid_once_under_the_daily_limit() {
     payment.assert_paid(&fixture, APPROVAL_ARGUMENTS).await;
     let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
     assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);
+}
+
+/// Stops the node, and certifies paid parts as another host would.
+async fn certify_paid_parts(fixture: &mut Fixture, tickets: std::ops::Range<u64>) {
+    let client = take_over_node(fixture).await;
+    let records = Vec::from_iter(tickets.map(|ticket| {
+        let preimage = lnquorum_crypto::hash_tagged("test", &ticket);
+        PaymentRecord {
+            payment_hash: compute_payment_hash(&preimage),
+            route: Route {
+                slot: 1,
+                ticket,
+                amount_msat: 1,
+                cltv_expiry: 1,
+            },
+            is_approved: false,
+            preimage: Some(preimage),
+        }
+    }));
+    for chunk in records.chunks(2048) {
+        wait_until("a step of slot 0", async || {
+            client.resume_slot(PAYMENT_SLOT).await.ok()?;
+            let request = StepRequest {
+                slot: PAYMENT_SLOT,
+                operations: vec![Operation::AddPaymentRecords(chunk.to_vec())],
+                note: Vec::new(),
+                peer_nonce: None,
+            };
+            client.submit(request).await.ok()
+        })
+        .await;
+    }
+    client.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn host_that_missed_an_evicted_record_does_not_pay_its_hash_again() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.daily_spending_limit_sat = 100_000,
+        |_| {},
+    )
+    .await;
+    let payment = TestPayment::new(&fixture, 10_000);
+    (payment.send(&fixture, Resolution::Fulfill, "").await).unwrap();
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    certify_paid_parts(&mut fixture, 0..MAX_PAYMENT_RECORD_COUNT as u64).await;
+    std::fs::remove_dir_all(fixture.cluster.directory().join("node/data/payments")).unwrap();
+    payment.approve(&fixture);
+    for _ in 0..2 {
+        fixture.start_node().await;
+        fixture.wait_until_idle(fixture.outgoing, 0).await;
+        let result = payment.send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS);
+        assert_refusal(
+            result.await,
+            "the payment may be paid: this host lacks old payments",
+        );
+        let other = TestPayment::new(&fixture, 1_000);
+        (other.send(&fixture, Resolution::Fulfill, "").await).unwrap();
+        fixture.wait_until_idle(fixture.outgoing, 0).await;
+        fixture.cluster.kill(Process::Node);
+    }
+    fixture.start_node().await;
+    let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_eq!(summary.local_balance_msat, (PUSH_SAT - 12_000) * 1000);
+    let arguments = format!("{APPROVAL_ARGUMENTS} --ignore-old-payments");
+    let receipt = payment
+        .send(&fixture, Resolution::Fulfill, &arguments)
+        .await;
+    assert_eq!(receipt.unwrap().attempt_count, 1);
+}
+
+/// The voters have only the charge of a part that ended before the payment records existed.
+#[tokio::test(flavor = "multi_thread")]
+async fn part_with_an_unknown_outcome_needs_an_approval() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.daily_spending_limit_sat = 100_000,
+        |_| {},
+    )
+    .await;
+    let payment = TestPayment::new(&fixture, 10_000);
+    (payment.send(&fixture, Resolution::Fulfill, "").await).unwrap();
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    let client = take_over_node(&mut fixture).await;
+    wait_until("the removal of the record", async || {
+        let state = client.resume_slot(PAYMENT_SLOT).await.ok()?.state;
+        let Some(PaymentRecord {
+            payment_hash,
+            route,
+            ..
+        }) = state.payments.records.iter().next()
+        else {
+            return Some(());
+        };
+        let request = StepRequest {
+            slot: PAYMENT_SLOT,
+            operations: vec![Operation::ReleasePaymentRecord {
+                payment_hash,
+                route,
+                is_failed: false,
+            }],
+            note: Vec::new(),
+            peer_nonce: None,
+        };
+        client.submit(request).await.ok().map(drop)
+    })
+    .await;
+    client.shut_down().await;
+    std::fs::remove_dir_all(fixture.cluster.directory().join("node/data/payments")).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_refusal(
+        payment.send(&fixture, Resolution::Fulfill, "").await,
+        "not on this node's disk",
+    );
+    let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);
+    payment.approve(&fixture);
+    let receipt = payment.send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS);
+    assert_eq!(receipt.await.unwrap().attempt_count, 1);
+}
+
+/// Stops the node, and starts a client with its key, and with a log of its own.
+async fn take_over_node(fixture: &mut Fixture) -> Client {
+    fixture.cluster.kill(Process::Node);
+    let mut directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
+    directory.data_directory = fixture.cluster.directory().join("other-host");
+    std::fs::create_dir_all(&directory.data_directory).unwrap();
+    let ledger = Follower::start(
+        RpcClient::new(&directory.config.ledger).unwrap(),
+        FollowerConfig::for_accounts(&Cluster::new(directory.manifest.clone()).unwrap(), &[]),
+    );
+    let client = Client::open(&directory, Arc::new(ledger)).await.unwrap();
+    client.wait_until_recovered().await;
+    client
 }
 
 #[tokio::test]

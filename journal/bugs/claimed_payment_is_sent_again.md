@@ -9,7 +9,7 @@
 **Fix.** A part has failed only once `ReleasePaymentRecord` is certified, for which each voter checks its own ledger. An approval that overrides an unknown outcome needs that step too.
 
 By reading, a restarted node also failed a part that only a pending step offers once the close was at depth, although its output could be unspent. That part now waits for the resolver.
-This variant was not reproduced, and has no test.
+This variant was not reproduced: a restarted node certified `CancelTicket` first, which only a split vote prevents. `resumed_payment_fails_only_once_its_closed_channel_is_resolved` tests the decision.
 
 **Cost.** A failure needs an update quorum with current ledger views. A crash directly after that step leaves the outcome unknown, so the retry needs an approval.
 

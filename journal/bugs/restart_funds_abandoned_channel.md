@@ -6,7 +6,7 @@
 
 **Cause.** The channel's task broadcast before it checked the timeout, and an accepted funding suspends the timeout.
 
-**Fix.** From the timeout on, and while the height is unknown, the node only bumps a funding that the mempool has. The gateway is unchanged: it broadcasts only when its caller asks.
+**Fix.** From the timeout on, and while the height is unknown, the node only bumps a funding that the mempool has. So does [the gateway](gateway_funding_reservations.md).
 
 **Cost.** A rebroadcast waits for a current ledger view. A funding that is evicted after 2,016 blocks is abandoned.
 

@@ -15,7 +15,7 @@ tells `status` why.
 
 ## Cost
 
-One more round in `propose`. `status` cannot ask a gateway, and still misses a table that is stalled for another reason.
+One more round in `propose`.
 
 ## Tests
 

@@ -107,6 +107,9 @@ define_refusals! {
     UnreservedAllowanceSlot = "unreserved_allowance_slot", Outage,
         "allowance_slot is not a reserved slot",
         "amend it to a slot that `lnquorum channel reserve` prints";
+    StalledAllowanceTable = "stalled_allowance_table", Limit,
+        "the voters confirm no new allowance",
+        "check that the voters' bitcoinds show the fee reserve, and read the log of the node or gateway";
 }
 
 impl fmt::Display for HtlcRefusal {
@@ -116,6 +119,11 @@ impl fmt::Display for HtlcRefusal {
 }
 
 impl HtlcRefusal {
+    /// Returns its bit in [`lnquorum_protocol::Overview::refusal_mask`].
+    pub fn get_mask(self) -> u64 {
+        1 << self as u32
+    }
+
     /// Returns the reason for a forward whose step is rejected with `refusal`.
     pub fn from_rejection(refusal: &Refusal) -> Self {
         match refusal {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
-use lnquorum_client::Client;
+use lnquorum_client::{Client, ClientError};
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
@@ -66,8 +66,8 @@ impl FundingPlan {
 }
 
 impl Wallet {
-    /// Reserves the inputs of the fundings in the states of `client`, unless a force close is requested.
-    /// Releases those of a funding that has timed out, or one of whose inputs a block has spent.
+    /// Reserves the inputs of the fundings in the states of `client`. Releases those of a funding
+    /// that has timed out, whose channel is force-closed, or one of whose inputs a block has spent.
     pub fn reserve_certified_fundings(&self, client: &Client) {
         for state in client.list_states() {
             if let Some(channel) = &state.channel
@@ -76,7 +76,10 @@ impl Wallet {
             {
                 let age_blocks = (self.follower.get_height().unwrap_or(0))
                     .saturating_sub(channel.setup.open_height);
-                if age_blocks >= FUNDING_TIMEOUT_BLOCKS
+                if self.is_funding_reversible(channel) {
+                    self.lease_funding_inputs(&plan);
+                } else if age_blocks >= FUNDING_TIMEOUT_BLOCKS
+                    || client.has_close_request(state.slot)
                     || plan
                         .inputs
                         .iter()
@@ -85,11 +88,19 @@ impl Wallet {
                         && self.has_missing_input(&plan)
                 {
                     self.cancel_funding(&plan);
-                } else if !client.has_close_request(state.slot) {
+                } else {
                     self.lease_funding_inputs(&plan);
                 }
             }
         }
+    }
+
+    /// Tells whether the funding of `channel` is in a block, but not yet at `confirmation_depth`.
+    pub fn is_funding_reversible(&self, channel: &Channel) -> bool {
+        (self
+            .follower
+            .get_unspent_output(&channel.parameters().funding_outpoint))
+        .is_some_and(|output| output.depth < self.backend.get_limits().confirmation_depth)
     }
 
     /// Tells whether the ledger index has a confirmed spend of the wallet's `outpoint`.
@@ -130,6 +141,7 @@ impl Wallet {
                 ))),
             };
         }
+        self.check_fundable(slot)?;
         if !is_leased {
             if let Some(outpoint) = self.find_missing_output(&outpoints) {
                 return Err(OnChainError::Refused(format!(
@@ -157,6 +169,23 @@ impl Wallet {
             if !self.bump_funding(plan, slot, &funding, false).await? {
                 return Err(error.into());
             }
+        }
+        Ok(())
+    }
+
+    /// Refuses to fund a channel that a rotation has retired, or that its peer may have forgotten.
+    fn check_fundable(&self, slot: Slot) -> Result<(), OnChainError> {
+        if self.backend.get_cluster().is_retired_slot(slot) {
+            return Err(ClientError::RetiredSlot(slot).into());
+        }
+        let state = self.backend.get_known_state(slot);
+        if let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref())
+            && let Some(height) = self.follower.get_height()
+            && height.saturating_sub(channel.setup.open_height) >= FUNDING_TIMEOUT_BLOCKS
+        {
+            return Err(OnChainError::Refused(format!(
+                "the channel is unfunded {FUNDING_TIMEOUT_BLOCKS} blocks after its opening, so its peer may have forgotten it"
+            )));
         }
         Ok(())
     }
@@ -239,5 +268,54 @@ impl Wallet {
         tracing::info!(slot, txid = %bump.compute_txid(), fee_sat, "raised a funding transaction's fee");
         lease.record_spend();
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::absolute::LockTime;
+    use bitcoin::transaction::Version;
+    use bitcoin::{Amount, ScriptBuf, TxIn, TxOut};
+
+    use super::*;
+
+    #[test]
+    fn plan_must_have_the_inputs_and_the_fee_of_its_transaction() {
+        let build_outpoint = |vout| OutPoint {
+            vout,
+            ..OutPoint::null()
+        };
+        let funding = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: [0, 1]
+                .map(|vout| TxIn {
+                    previous_output: build_outpoint(vout),
+                    ..TxIn::default()
+                })
+                .into(),
+            output: vec![TxOut {
+                value: Amount::from_sat(1_900),
+                script_pubkey: ScriptBuf::new(),
+            }],
+        };
+        let is_accepted = |inputs: &[(u32, u64)], fee_sat| {
+            let inputs = inputs.iter().map(|&(vout, value_sat)| WalletInput {
+                outpoint: build_outpoint(vout),
+                value_sat,
+            });
+            let plan = FundingPlan {
+                txid: funding.compute_txid(),
+                inputs: inputs.collect(),
+                fee_sat,
+            };
+            plan.check_transaction(&funding).is_ok()
+        };
+        assert!(is_accepted(&[(0, 1_000), (1, 1_000)], 100));
+        assert!(!is_accepted(&[(0, 1_000), (1, 1_000)], 99));
+        assert!(!is_accepted(&[(0, 2_000)], 100));
+        assert!(!is_accepted(&[(0, 1_000), (2, 1_000)], 100));
+        assert!(!is_accepted(&[(0, 1_000), (1, 1_000), (2, 0)], 100));
+        assert!(!is_accepted(&[(0, u64::MAX), (1, 2_001)], 100));
     }
 }

@@ -154,7 +154,16 @@ pub struct HistoryGap {
 
 /// One voter's entry counts over all channels.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 pub struct HistoryProgress {
     /// The entries on the voter's disk.

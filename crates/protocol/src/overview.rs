@@ -49,6 +49,8 @@ pub struct Overview {
     pub tip_time_s: Option<u64>,
     /// Whether a node or a gateway that is not fenced is polling this voter.
     pub has_active_node: bool,
+    /// A bit for each reason for which a gateway refuses forwards, which `status` cannot ask directly.
+    pub refusal_mask: u64,
 }
 
 impl ValidationContext<'_> {

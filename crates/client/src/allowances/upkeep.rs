@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join;
-use lnquorum_protocol::PAYMENT_SLOT;
+use lnquorum_protocol::{Operation, PAYMENT_SLOT};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::UPKEEP_INTERVAL;
@@ -34,9 +34,12 @@ impl Client {
                     plan.release_finished(SEARCH_LENGTH, validation_context)
                 });
             }
+            let stalled_since = &self.shared.allowances.stalled_since;
+            stalled_since.lock().get_or_insert_with(Instant::now);
             match self.certify_queued_update().await {
                 Ok(true) => has_warned = false,
                 Ok(false) => {
+                    *stalled_since.lock() = None;
                     let queued = self.shared.allowances.update_queued.notified();
                     timeout_at(search_at, queued).await.ok();
                 }
@@ -87,6 +90,7 @@ impl Client {
         if operations.is_empty() {
             return Ok(false);
         }
+        let is_checked = operations.iter().any(Operation::requires_checks);
         let result = self.submit(StepRequest {
             slot,
             operations,
@@ -94,6 +98,10 @@ impl Client {
             peer_nonce: None,
         });
         let result = result.await;
+        // Steps without checks succeed between failed confirmations.
+        if is_checked && result.is_ok() {
+            *self.shared.allowances.stalled_since.lock() = None;
+        }
         self.with_plan(|plan, validation_context| {
             plan.finish_update(result.as_ref().err(), validation_context)
         });

@@ -43,6 +43,9 @@ pub struct Health {
     pub slot_pool_error: Option<String>,
     /// Why forwards were refused in the last minute.
     pub recent_refusals: Vec<HtlcRefusal>,
+    /// See [`Client::is_allowance_table_stalled`].
+    #[serde(default)]
+    pub is_allowance_table_stalled: bool,
     /// The fee reserve, if the client's ledger view has its balance.
     pub fee_reserve: Option<FeeReserveUsage>,
 }
@@ -54,6 +57,8 @@ pub struct VoterHealth {
     pub state: VoterState,
     /// Its current response time.
     pub latency_us: u64,
+    /// The certified steps that it has reported.
+    pub step_count: Option<u64>,
     /// Slots whose latest certified state it may lack.
     pub lagging_slot_count: u64,
     /// Its invalid responses.
@@ -180,6 +185,8 @@ impl Client {
                     state => state,
                 },
                 latency_us: latency.as_micros().try_into().unwrap_or(u64::MAX),
+                step_count: (link.status.as_ref().filter(|_| link.is_connected()))
+                    .map(|status| status.step_count),
                 lagging_slot_count: link.lagging_slots.len() as u64,
                 fault_count: link.faults.count,
                 last_fault: link.faults.last_reason.clone(),
@@ -202,6 +209,7 @@ impl Client {
             free_slot_count,
             slot_pool_error,
             recent_refusals: self.shared.activity.list_recent_refusals(now),
+            is_allowance_table_stalled: self.is_allowance_table_stalled(),
             fee_reserve: self.with_validation_context(&self.get_settings(), |validation_context| {
                 validation_context.get_fee_reserve_usage()
             }),
@@ -331,6 +339,11 @@ impl Client {
                     .expire_requests(Instant::now(), self.shared.options.request_timeout);
             }
             self.update_availability();
+            if !self.is_available()
+                && let Some(time) = &mut *self.shared.allowances.stalled_since.lock()
+            {
+                *time = Instant::now();
+            }
         }
     }
 

@@ -11,7 +11,7 @@ pub(crate) mod driver;
 pub(crate) mod fixture;
 mod lagging_voters;
 mod ownership;
-mod precheck;
+pub(crate) mod precheck;
 mod promise_tally;
 pub(crate) mod proposer;
 mod rate;

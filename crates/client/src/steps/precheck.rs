@@ -12,9 +12,9 @@ use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
 
 /// The known states, with one replaced by the result of a dry run.
-struct StateOverlay<'a> {
-    states: &'a dyn StateSource,
-    state: Arc<SlotState>,
+pub(crate) struct StateOverlay<'a> {
+    pub states: &'a dyn StateSource,
+    pub state: Arc<SlotState>,
 }
 
 impl StateSource for StateOverlay<'_> {

@@ -11,6 +11,7 @@ mod limits;
 mod opening;
 mod payment_parts;
 mod peer_rules;
+mod refusals;
 mod replay;
 mod resolver;
 mod routes;

@@ -42,6 +42,7 @@ impl Service {
                 tokio::join!(
                     supervisor.load_preimages(),
                     supervisor.follow_blocks(),
+                    super::refusals::report_refusals(&supervisor.client),
                     supervisor.onchain.follow_close_requests(&supervisor.client),
                     supervisor.relay_events(events)
                 )

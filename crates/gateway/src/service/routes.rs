@@ -6,8 +6,7 @@ use lnquorum_channel::Side;
 use lnquorum_client::{ClientError, Origin};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Channel, ChargeSubject, Evidence, LiveHtlc, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
-    Source, Ticket,
+    Act, Channel, Evidence, LiveHtlc, Operation, PAYMENT_SLOT, Refusal, Rule, Slot, Source, Ticket,
 };
 
 use super::Service;
@@ -47,12 +46,13 @@ impl Service {
         self.apply_and_describe(request.slot, parts).await
     }
 
-    /// Charges the write-offs among `changes`.
-    pub(super) async fn charge_write_offs(
+    /// Lists the HTLCs that `changes` write off, each with its route's `amount_msat`.
+    pub(super) async fn list_write_offs(
         &self,
         slot: Slot,
         changes: &[proto::RouteChange],
-    ) -> CallResult<()> {
+    ) -> CallResult<Vec<(Source, u64)>> {
+        let mut write_offs = Vec::new();
         for change in changes {
             if let Some(route_change::Kind::WriteOffHtlc(htlc_id)) = change.kind
                 && let state = self.require_state(slot)?
@@ -71,13 +71,10 @@ impl Service {
                         route.cltv_expiry,
                     )?;
                 }
-                let subject = ChargeSubject::WriteOff(Source { slot, htlc_id });
-                self.client
-                    .obtain_charge(subject, route.amount_msat)
-                    .await?;
+                write_offs.push((Source { slot, htlc_id }, route.amount_msat));
             }
         }
-        Ok(())
+        Ok(write_offs)
     }
 
     /// Returns the operations for those of `changes` that `channel` still lacks.

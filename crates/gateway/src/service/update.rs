@@ -2,11 +2,13 @@
 
 use lnquorum_channel::Side;
 use lnquorum_client::peer_rules::{check_new_offers, check_replaceable};
-use lnquorum_client::{ClientError, CommitmentSignatures, Origin, PendingOutput, RevocationSecret};
+use lnquorum_client::{
+    ClientError, CommitmentSignatures, HtlcRefusal, Origin, PendingOutput, RevocationSecret,
+};
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    Backing, Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Ticket,
-    Transition, Update, Violation,
+    Backing, Channel, ChargeSubject, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot,
+    SlotState, Source, Ticket, Transition, Update, Violation,
 };
 
 use super::Service;
@@ -43,6 +45,8 @@ pub(super) struct UpdateOutputs {
 pub(super) struct PlannedStep {
     pub operations: Vec<Operation>,
     pub calls: Vec<Call>,
+    /// The HTLCs that the operations write off, each with the `amount_msat` to charge.
+    pub write_offs: Vec<(Source, u64)>,
 }
 
 #[derive(Default)]
@@ -61,7 +65,6 @@ impl Service {
             self.keep_remote_secret(slot, revocation);
         }
         let parts = parse_parts(request)?;
-        self.charge_write_offs(slot, &parts.route_changes).await?;
         let mut slot = self.lock_slot(slot).await?;
         let outputs = self.apply_parts(&mut slot, parts).await?;
         Ok(proto::UpdateChannelResponse {
@@ -77,7 +80,6 @@ impl Service {
         slot: Slot,
         parts: UpdateParts,
     ) -> CallResult<proto::Channel> {
-        self.charge_write_offs(slot, &parts.route_changes).await?;
         let mut slot = self.lock_slot(slot).await?;
         self.apply_parts(&mut slot, parts).await?;
         slot.describe_channel().await
@@ -107,6 +109,7 @@ impl Service {
         }
         let mut linked_slots = Vec::new();
         if !parts.route_changes.is_empty() {
+            own.write_offs = (self.list_write_offs(slot.state.slot, &parts.route_changes)).await?;
             // The earlier parts can release tickets and reveal preimages.
             let transition = self.dry_run_steps(slot, &received, &own, &[]).await?;
             let state = transition.map_or(slot.state.clone(), |transition| transition.state);
@@ -130,6 +133,11 @@ impl Service {
             if let Some(transition) = transition.filter(|_| !new_tickets.is_empty()) {
                 self.check_offers(&transition.state, &new_tickets).await?;
             }
+        }
+        // A charge cannot be undone, so it follows every check.
+        for &(source, amount_msat) in &own.write_offs {
+            let charge = (self.client).obtain_charge(ChargeSubject::WriteOff(source), amount_msat);
+            self.client.run_while_available(charge).await?;
         }
         let pending = self.submit_steps(slot, received, own, peer_nonce).await?;
         self.record_fulfilled_parts(&slot.state).await?;
@@ -170,13 +178,16 @@ impl Service {
             return Ok(None);
         }
         let index = slot.state.slot;
+        let dry_run_last = |parent: Option<&Transition>, operations: &[Operation]| {
+            (self.client).dry_run_with_write_offs(index, parent, operations, &own.write_offs)
+        };
         let dry_run = || {
             if self.needs_two_steps(received, own) {
                 (self.client.dry_run(index, &received.operations))
-                    .and_then(|first| self.client.dry_run_after(&first, &own.operations))
+                    .and_then(|first| dry_run_last(Some(&first), &own.operations))
             } else {
                 let operations = [&received.operations[..], &own.operations].concat();
-                self.client.dry_run(index, &operations)
+                dry_run_last(None, &operations)
             }
         };
         let result = self.require_evidence(linked_slots, dry_run).await?;
@@ -263,7 +274,15 @@ impl Service {
         let result = self.client.check_offers(state);
         let ticket = find_refused_ticket(state.get_channel()?, result.as_ref().err());
         match result {
-            Err(ClientError::SignCheck { violation, .. }) => Err(build_error(ticket, violation)),
+            Err(ClientError::SignCheck { violation, htlc_id }) => {
+                let backing =
+                    (channel.find_htlc(Side::Local, htlc_id)).and_then(LiveHtlc::get_backing);
+                if matches!(backing, Some((_, Backing::Forward(_)))) {
+                    let reason = HtlcRefusal::from_rejection(&violation.clone().into());
+                    self.client.record_refused_forward(state.slot, reason);
+                }
+                Err(build_error(ticket, violation))
+            }
             _ => Ok(()),
         }
     }

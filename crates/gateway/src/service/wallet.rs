@@ -75,7 +75,9 @@ impl Service {
             || self.follower.get_spend(&outpoint).is_some();
         let wallet = self.onchain.get_wallet();
         if is_confirmed {
-            wallet.cancel_funding(&plan);
+            if !wallet.is_funding_reversible(require_channel(&state)?) {
+                wallet.cancel_funding(&plan);
+            }
         } else {
             // The caller selects the inputs, so only a successful call adds to the reservation. A
             // refusal ends it only if an input is spent: the mempool's minimum feerate can fall again.

@@ -10,7 +10,7 @@ use lnquorum_protocol::{Backing, Operation, Phase};
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 
-use super::{Annotation, ChannelTask, Input, LONG_RETRY_DELAY, Outcome};
+use super::{Annotation, ChannelTask, Input, LONG_RETRY_DELAY, Offer, Outcome};
 use crate::control::ControlError;
 
 /// How long to wait for a step, which a split vote can block for good.
@@ -47,15 +47,11 @@ impl ChannelTask {
                 let step = Box::pin(self.submit_step(operations, None));
                 can_step = allows_next_step(timeout(STEP_TIMEOUT, step).await);
             }
-            // A pending step may offer the HTLC, and the voters check this evidence only for a forward.
-            // A payment that an earlier process may have signed waits for the resolver's report.
             if let Some(evidence) = self.close_evidence.as_deref() {
                 let is_resolved = self.handle.shared.lock().resolution_evidence.is_some();
-                let released = self.offers.extract_if(.., |queued| {
-                    is_resolved
-                        || queued.offer.payload.is_some()
-                        || matches!(queued.offer.backing, Backing::Forward(_))
-                });
+                let released = self
+                    .offers
+                    .extract_if(.., |queued| is_failed_by_close(&queued.offer, is_resolved));
                 for queued in released {
                     self.node.report_outcome(
                         self.handle.slot,
@@ -143,4 +139,46 @@ impl ChannelTask {
 /// Tells whether a step can still be certified after a step or a resumption with `result`.
 fn allows_next_step<T>(result: Result<Result<T, ClientError>, Elapsed>) -> bool {
     !matches!(result, Ok(Err(error)) if !error.is_retryable() || error == ClientError::Fenced)
+}
+
+/// Tells whether the queued `offer` fails once the close is at depth. A pending step may offer it, and
+/// the voters check the evidence only for a forward. So a payment that an earlier process may have
+/// signed, which has no payload, waits until the channel `is_resolved`.
+fn is_failed_by_close(offer: &Offer, is_resolved: bool) -> bool {
+    is_resolved || offer.payload.is_some() || matches!(offer.backing, Backing::Forward(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_protocol::{Route, Source};
+
+    use super::*;
+
+    #[test]
+    fn resumed_payment_fails_only_once_its_closed_channel_is_resolved() {
+        let forward = Backing::Forward(Source {
+            slot: 2,
+            htlc_id: 0,
+        });
+        for (backing, payload, is_failed_at_depth) in [
+            (Backing::Payment, None, false),
+            (Backing::DailyLimit, None, false),
+            (Backing::Payment, Some([0; 32]), true),
+            (forward, None, true),
+        ] {
+            let offer = Offer {
+                route: Route {
+                    slot: 1,
+                    ticket: 0,
+                    amount_msat: 1,
+                    cltv_expiry: 1,
+                },
+                backing,
+                payment_hash: [0; 32],
+                payload,
+            };
+            assert_eq!(is_failed_by_close(&offer, false), is_failed_at_depth);
+            assert!(is_failed_by_close(&offer, true));
+        }
+    }
 }

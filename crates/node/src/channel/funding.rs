@@ -48,6 +48,10 @@ impl ChannelTask {
         let result = wallet.broadcast_funding(plan, self.handle.slot).await;
         (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
         if let Err(error) = result {
+            // A hostile node's terms can name any inputs, so a force close must free them.
+            if self.handle.is_closing() {
+                wallet.cancel_funding(plan);
+            }
             tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
             self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
             return;

@@ -34,6 +34,8 @@ const MAX_ROUTED_TICKET_COUNT: usize = 3 * MAX_HTLC_COUNT;
 pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a deferred force close checks whether it is due.
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// How long after a start a listing waits for the ledger's verdict on a channel.
+const PROVISIONAL_PHASE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A message to a channel's task.
 pub(crate) enum Input {
@@ -395,6 +397,21 @@ impl ChannelHandle {
     pub fn mark_resolved(&self, evidence: Evidence) {
         self.shared.lock().resolution_evidence = Some(evidence);
         self.wake_task();
+    }
+
+    /// Tells whether the ledger view or the resolver has yet to judge this recently restored channel.
+    pub fn is_phase_provisional(&self, node: &Node) -> bool {
+        let (phase, age) = {
+            let shared = self.shared.lock();
+            (shared.get_phase(), shared.created_at.elapsed())
+        };
+        let outpoint = self.setup.context.parameters().funding_outpoint;
+        age < PROVISIONAL_PHASE_TIMEOUT
+            && phase != ChannelPhase::Closed
+            && get_channel(&self.get_state()).phase != Phase::Opening
+            && node.follower.get_unspent_output(&outpoint).is_none()
+            && (node.onchain.get_resolution(self.slot))
+                .is_none_or(|resolution| resolution.is_resolved)
     }
 
     pub fn build_summary(&self) -> Option<ChannelSummary> {

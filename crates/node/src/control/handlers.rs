@@ -1,11 +1,14 @@
 //! What each control request does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{Address, Network};
+use futures::future::join_all;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::Violation;
+use lnquorum_protocol::history::{HistoryProgress, HistoryRequest, HistoryResponse};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
 use serde::Serialize;
@@ -18,7 +21,11 @@ use super::{
 use crate::channel::ChannelHandle;
 use crate::node::{Node, get_offer_height};
 use crate::{opening, payments, reservations};
-use lnquorum_onchain::{OnChainError, WithdrawalError};
+use lnquorum_onchain::{Backend, OnChainError, WithdrawalError};
+
+/// Leaves `status` time for its other request.
+const VOTER_HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
+const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn handle_request(
     node: &Arc<Node>,
@@ -53,9 +60,14 @@ pub(crate) async fn handle_request(
 async fn execute_request(node: &Arc<Node>, request: Request) -> Result<Value, ControlError> {
     match request {
         Request::GetInfo => encode_answer(build_info(node)?),
-        Request::ListChannels => encode_answer(list_summaries(node)),
+        Request::GetVoterHistories => encode_answer(read_voter_histories(node).await),
+        Request::ListChannels => {
+            wait_for_phases(node, &node.registry.list_channels()).await;
+            encode_answer(list_summaries(node))
+        }
         Request::ShowChannel { channel_id } => {
             let handle = find_channel(node, channel_id)?;
+            wait_for_phases(node, std::slice::from_ref(&handle)).await;
             let resolution = node
                 .onchain
                 .get_resolution(handle.slot)
@@ -104,6 +116,31 @@ async fn execute_request(node: &Arc<Node>, request: Request) -> Result<Value, Co
         }
         Request::Subscribe => Ok(Value::Null),
     }
+}
+
+/// Waits until a starting node has learned from the ledger which of `handles` are closed.
+async fn wait_for_phases(node: &Node, handles: &[Arc<ChannelHandle>]) {
+    for handle in handles {
+        while handle.is_phase_provisional(node) {
+            tokio::time::sleep(PHASE_POLL_INTERVAL).await;
+        }
+    }
+}
+
+async fn read_voter_histories(node: &Node) -> Vec<Option<HistoryProgress>> {
+    let read_history = async |voter| {
+        let request = Backend::request_history(&node.client, voter, HistoryRequest::GetProgress);
+        match tokio::time::timeout(VOTER_HISTORY_TIMEOUT, request).await {
+            Ok(Ok(HistoryResponse::Progress(progress))) => Some(progress),
+            _ => None,
+        }
+    };
+    join_all(
+        (0..)
+            .take(node.client.cluster().voters().len())
+            .map(read_history),
+    )
+    .await
 }
 
 async fn set_fee_policy(

@@ -66,6 +66,8 @@ pub enum Request {
     },
     /// Answered with a [`HistoryPage`].
     ListHistory(HistoryRequest),
+    /// Answered with each voter's [`lnquorum_protocol::history::HistoryProgress`], or `null` if it is silent.
+    GetVoterHistories,
     /// Starts the stream of [`Event`] values on this connection. Answered with `null`.
     Subscribe,
 }

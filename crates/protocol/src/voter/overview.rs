@@ -24,7 +24,10 @@ impl Voter {
             now_s,
         };
         let polled_at_s = self.node_polled_at_s.load(Ordering::Relaxed);
+        let (refusal_mask, recorded_at_s) = *self.gateway_refusals.lock();
         Overview {
+            refusal_mask: refusal_mask
+                * u64::from(now_s.abs_diff(recorded_at_s) <= NODE_POLL_TIMEOUT_S),
             free_slot_count: max_slot_count.saturating_sub(used_count as u64),
             channels: validation_context
                 .compute_channel_totals(states.iter().map(|certified| &*certified.state)),

@@ -52,11 +52,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let manifest_file =
         ManifestFile::load(&directory.data_directory.with_file_name(MANIFEST_FILE))?;
     let fingerprint = manifest_file.roster.compute_fingerprint();
+    let has_dialing_voter =
+        (directory.voter_addresses().into_iter()).any(|address| address.is_none());
     super::block_on(async {
         loop {
             let (answers, node) = tokio::join!(
                 query::query_voters(&directory, &cluster),
-                query::query_node(&args.dir)
+                query::query_node(&args.dir, has_dialing_voter)
             );
             let report = StatusReport::build(
                 &cluster,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use lnquorum_client::{Health, HtlcRefusal};
 use lnquorum_crypto::PublicIdentity;
-use lnquorum_node::control::ControlClient;
+use lnquorum_node::control::{self, ControlClient};
 use lnquorum_protocol::history::{HistoryProgress, HistoryRequest, HistoryResponse};
 use lnquorum_protocol::{Act, Cluster, Overview, Request, Response, Settings, VoterStatus};
 use lnquorum_setup::{
@@ -34,6 +34,8 @@ pub struct VoterAnswer {
 pub struct NodeAnswer {
     pub health: Health,
     pub htlc_refusal: Option<HtlcRefusal>,
+    /// By voter; empty unless it was requested.
+    pub histories: Vec<Option<HistoryProgress>>,
 }
 
 struct Endpoints {
@@ -70,18 +72,26 @@ pub async fn query_voters(
 }
 
 /// Asks the node whose directory is `directory` or its `node` subdirectory, if there is one.
-pub async fn query_node(directory: &Path) -> Option<anyhow::Result<NodeAnswer>> {
+/// `needs_histories` is for voters that dial out, which only the node can ask.
+pub async fn query_node(
+    directory: &Path,
+    needs_histories: bool,
+) -> Option<anyhow::Result<NodeAnswer>> {
     let candidates = [directory.to_owned(), directory.join(Name::Node.to_string())];
     let (address, node_directory) = candidates.into_iter().find_map(|candidate| {
         let config: CoordinatorConfig = read_toml(&candidate.join(CONFIG_FILE)).ok()?;
         Some((config.node?.control_listen, candidate))
     })?;
     let query = async {
-        let info = ControlClient::connect(address, &node_directory)
-            .await?
-            .get_info()
-            .await?;
+        let client = ControlClient::connect(address, &node_directory).await?;
+        let info = client.get_info().await?;
         Ok(NodeAnswer {
+            histories: match needs_histories {
+                true => {
+                    (client.call(control::Request::GetVoterHistories).await).unwrap_or_default()
+                }
+                false => Vec::new(),
+            },
             health: serde_json::from_value(info.health)?,
             htlc_refusal: info.htlc_refusal,
         })

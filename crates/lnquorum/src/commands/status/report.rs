@@ -161,12 +161,16 @@ impl StatusReport {
         let voters: Vec<VoterRow> = (0..)
             .zip(&results)
             .map(|(index, result)| {
-                VoterRow::build(
+                let mut row = VoterRow::build(
                     get_name(index),
                     result.as_ref(),
                     get_observed(index),
                     &baseline,
-                )
+                );
+                let relayed = (node.as_ref().ok())
+                    .and_then(|node| *node.histories.get(usize::from(index))?);
+                row.history = row.history.or(relayed);
+                row
             })
             .collect();
         let healthy_voter_count = voters.iter().filter(|voter| voter.is_healthy()).count();
@@ -187,6 +191,33 @@ impl StatusReport {
                 pass_age_s: last_pass.map(|pass| pass.compute_age_s(baseline.now_s)),
             }
         }));
+        let is_gateway_refusal = |refusal: &HtlcRefusal| {
+            let reporters = (answers.iter())
+                .filter(|answer| answer.overview.refusal_mask & refusal.get_mask() != 0);
+            reporters.count() >= usize::from(threshold.k())
+        };
+        let (current_refusals, recent_refusals): (Vec<_>, Vec<_>) = match &node {
+            Ok(NodeAnswer {
+                health,
+                htlc_refusal,
+                ..
+            }) => {
+                let stall = (health.is_allowance_table_stalled)
+                    .then_some(HtlcRefusal::StalledAllowanceTable);
+                (
+                    Vec::from_iter(htlc_refusal.or(stall)),
+                    health.recent_refusals.clone(),
+                )
+            }
+            Err(_) => {
+                (HtlcRefusal::ALL.iter().copied().filter(is_gateway_refusal)).partition(|refusal| {
+                    matches!(
+                        refusal,
+                        HtlcRefusal::UnreservedAllowanceSlot | HtlcRefusal::StalledAllowanceTable
+                    )
+                })
+            }
+        };
         Self {
             node_id,
             fingerprint,
@@ -198,8 +229,8 @@ impl StatusReport {
             watchtowers,
             has_active_node: health.is_some()
                 || select(|answer| Some(answer.overview.has_active_node.into())) == Some(1),
-            current_refusal: node.as_ref().ok().and_then(|node| node.htlc_refusal),
-            recent_refusals: health.map_or_else(Vec::new, |health| health.recent_refusals.clone()),
+            current_refusal: current_refusals.first().copied(),
+            recent_refusals,
             node_settings_version: health.map(|health| health.settings_version),
             limits: settings.map(|settings| CurrentLimits {
                 settings_version: settings.version,
@@ -268,7 +299,7 @@ impl VoterRow {
             Some(status) => status.can_confirm_allowances(),
             None => observed.is_some_and(|observed| observed.can_confirm_allowances),
         };
-        let step_count = status.map(|status| status.step_count);
+        let step_count = (status.map(|status| status.step_count)).or_else(|| observed?.step_count);
         Self {
             name,
             state,

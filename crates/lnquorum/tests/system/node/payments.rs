@@ -284,10 +284,8 @@ async fn hash_is_paid_once_under_the_daily_limit() {
     assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);
 }
 
-/// Stops the node, and certifies paid parts as another host would.
-async fn certify_paid_parts(fixture: &mut Fixture, tickets: std::ops::Range<u64>) {
-    let client = take_over_node(fixture).await;
-    let records = Vec::from_iter(tickets.map(|ticket| {
+fn build_paid_records(tickets: std::ops::Range<u64>) -> Vec<PaymentRecord> {
+    Vec::from_iter(tickets.map(|ticket| {
         let preimage = lnquorum_crypto::hash_tagged("test", &ticket);
         PaymentRecord {
             payment_hash: compute_payment_hash(&preimage),
@@ -300,7 +298,12 @@ async fn certify_paid_parts(fixture: &mut Fixture, tickets: std::ops::Range<u64>
             is_approved: false,
             preimage: Some(preimage),
         }
-    }));
+    }))
+}
+
+/// Stops the node, and certifies `records` as another host would.
+async fn certify_records(fixture: &mut Fixture, records: &[PaymentRecord]) {
+    let client = take_over_node(fixture).await;
     for chunk in records.chunks(2048) {
         wait_until("a step of slot 0", async || {
             client.resume_slot(PAYMENT_SLOT).await.ok()?;
@@ -327,7 +330,11 @@ async fn host_that_missed_an_evicted_record_does_not_pay_its_hash_again() {
     let payment = TestPayment::new(&fixture, 10_000);
     (payment.send(&fixture, Resolution::Fulfill, "").await).unwrap();
     fixture.wait_until_idle(fixture.outgoing, 0).await;
-    certify_paid_parts(&mut fixture, 0..MAX_PAYMENT_RECORD_COUNT as u64).await;
+    certify_records(
+        &mut fixture,
+        &build_paid_records(0..MAX_PAYMENT_RECORD_COUNT as u64),
+    )
+    .await;
     std::fs::remove_dir_all(fixture.cluster.directory().join("node/data/payments")).unwrap();
     payment.approve(&fixture);
     for _ in 0..2 {
@@ -413,8 +420,15 @@ async fn take_over_node(fixture: &mut Fixture) -> Client {
         RpcClient::new(&directory.config.ledger).unwrap(),
         FollowerConfig::for_accounts(&Cluster::new(directory.manifest.clone()).unwrap(), &[]),
     );
-    let client = Client::open(&directory, Arc::new(ledger)).await.unwrap();
+    let client = Client::open(&directory, Arc::new(ledger.clone()))
+        .await
+        .unwrap();
     client.wait_until_recovered().await;
+    for state in client.list_states() {
+        if let Some(channel) = &state.channel {
+            ledger.watch_outpoint(channel.parameters().funding_outpoint);
+        }
+    }
     client
 }
 

@@ -1,0 +1,80 @@
+//! Dry runs of write-offs whose charges are not in the table yet, because no charge can be undone.
+
+use std::sync::Arc;
+
+use lnquorum_protocol::{
+    Charge, ChargeList, ChargeSubject, Missing, Operation, Refusal, Rule, Slot, SlotState, Source,
+    Transition, ValidationContext,
+};
+
+use super::CHARGE_VALIDITY_S;
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::steps::precheck::StateOverlay;
+
+impl Client {
+    /// [`Self::dry_run`], or [`Self::dry_run_after`] with a `parent`, as if the table had charged
+    /// `write_offs`: the incoming HTLCs with their routes' `amount_msat`.
+    pub fn dry_run_with_write_offs(
+        &self,
+        slot: Slot,
+        parent: Option<&Transition>,
+        operations: &[Operation],
+        write_offs: &[(Source, u64)],
+    ) -> Result<Transition> {
+        let result = match parent {
+            Some(parent) => self.dry_run_after(parent, operations),
+            None => self.dry_run(slot, operations),
+        };
+        let Err(ClientError::Rejected(Refusal::NotYet(Missing::Evidence(
+            Rule::DailyWriteOffLimit,
+            table_slot,
+        )))) = result
+        else {
+            return result;
+        };
+        let (settings, certified) = (self.get_settings(), self.get_certified(slot));
+        let parent = (parent.map(|parent| (&*parent.state, parent.header.state)))
+            .or((certified.as_ref())
+                .map(|certified| (&*certified.state, certified.certificate.header.state)));
+        let transition = Transition::compute(self.cluster(), &settings, slot, parent, operations)?;
+        let mut state = SlotState::clone(&*self.require_state(table_slot)?);
+        Arc::make_mut(state.payments.allowances.get_or_insert_default()).charges =
+            self.preview_charges(write_offs)?;
+        self.with_validation_context(&settings, |validation_context| {
+            let states = &StateOverlay {
+                states: validation_context.states,
+                state: Arc::new(state),
+            };
+            transition.check_links(&ValidationContext {
+                states,
+                ..*validation_context
+            })
+        })?;
+        Ok(transition)
+    }
+
+    /// Returns the planned charges with those of `write_offs`, if the daily limit admits all.
+    fn preview_charges(&self, write_offs: &[(Source, u64)]) -> Result<ChargeList, Refusal> {
+        let valid_until_s = self.get_time_s() + CHARGE_VALIDITY_S;
+        self.with_plan(|plan, validation_context| {
+            let mut planned = None;
+            let result = write_offs.iter().try_for_each(|&(source, amount_msat)| {
+                let charge = Charge {
+                    subject: ChargeSubject::WriteOff(source),
+                    amount_msat,
+                    valid_until_s,
+                };
+                plan.check_charge(&charge, validation_context)?;
+                planned.get_or_insert_with(|| plan.table.charges.clone());
+                plan.table.charges.add_charge(charge);
+                Ok(())
+            });
+            let previewed = plan.table.charges.clone();
+            if let Some(planned) = planned {
+                plan.table.charges = planned;
+            }
+            result.map(|()| previewed)
+        })
+    }
+}

@@ -31,7 +31,8 @@ impl ChannelTask {
             self.is_funding_broadcast = false;
             return;
         }
-        if height.is_none_or(|height| height >= self.get_timeout_height()) {
+        let may_be_timed_out = height.is_none_or(|height| height >= self.get_timeout_height());
+        if may_be_timed_out {
             let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
             let spenders = (self
                 .node
@@ -40,13 +41,18 @@ impl ChannelTask {
                 .get_mempool_spenders(&outpoints))
             .await;
             if !(spenders.as_ref()).is_ok_and(|spenders| spenders.contains(&Some(plan.txid))) {
-                self.is_funding_broadcast &= height.is_none() || spenders.is_err();
+                // Only a successful read shows that the mempool lacks the funding.
+                if height.is_some() {
+                    (self.is_funding_broadcast, self.funding_height) = (spenders.is_err(), None);
+                }
                 self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
                 return;
             }
         }
         let result = wallet.broadcast_funding(plan, self.handle.slot).await;
-        (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
+        // From the timeout on, the read above has found the funding in the mempool.
+        self.is_funding_broadcast = result.is_ok() || may_be_timed_out;
+        self.funding_height = height.filter(|_| result.is_ok());
         if let Err(error) = result {
             // A hostile node's terms can name any inputs, so a force close must free them.
             if self.handle.is_closing() {

@@ -10,7 +10,7 @@ use crate::spend::Purpose;
 
 #[derive(Default)]
 pub(super) struct SignedWithdrawals {
-    /// The Unix time of the latest report, which a voter needs after each start, suspend and clock jump.
+    /// The Unix time of the last report that the voter needed after a start, suspend and clock jump.
     started_at_s: u64,
     /// Each entry takes the approval of K consoles.
     lock_times: BTreeSet<u32>,

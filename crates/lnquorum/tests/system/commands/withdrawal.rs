@@ -339,7 +339,7 @@ async fn refusal_is_pending_unless_every_device_denies_an_earlier_signature() {
     wait_until("a signature of the restarted devices", async || {
         wallet.wait_for_started_voters().await;
         let outcome = wallet.run_withdrawal("signed").await;
-        let outcome = outcome.assert_status(PENDING_STATUS, "can still confirm");
+        let outcome = outcome.assert_status(PENDING_STATUS, "repeat the command");
         outcome.stderr.contains("injected").then_some(())
     })
     .await;

@@ -10,6 +10,8 @@
 A device remembers only what it has signed since its start. The withdrawal therefore has the time of its proposal: no device signs it earlier, and none denies it if it has started since.
 So a wiped disk, an upgrade and a rotation need no rule. A mark in the node's directory or in the proposal file was rejected by reasoning, because another host can have a copy.
 
+The first version also checked that time in the coordinator, whose estimate of the voters' clocks can be a second behind. It refused a fresh proposal now and then.
+
 A command that reaches no node now says that it sent nothing.
 
 **Cost.** One request to each device for a withdrawal that the ledger lacks, and up to 2 s if one is silent. With a device down or restarted the status stays 3. A proposal from a clock that is ahead waits for the devices' clocks.

@@ -150,11 +150,6 @@ fn verify_withdrawal<'a>(
             .into());
     };
     check_expiry(approval.proposal.expires_at_s, validation_context.now_s)?;
-    Rule::Withdrawal.require_at_most(
-        "Unix time of the proposal",
-        withdrawal.proposed_at_s,
-        validation_context.now_s,
-    )?;
     Rule::Withdrawal.require(
         (validation_context.settings).allows_withdrawal_to(&withdrawal.script_pubkey),
         "an address on the allowlist",

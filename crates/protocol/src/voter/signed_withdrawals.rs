@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::Act;
 use crate::spend::Purpose;
+use crate::{Act, Rule, Violation};
 
 #[derive(Default)]
 pub(super) struct SignedWithdrawals {
@@ -21,12 +21,16 @@ impl SignedWithdrawals {
         self.started_at_s = self.started_at_s.max(now_s);
     }
 
-    pub fn record_spend(&mut self, purpose: &Purpose) {
+    /// Only a device checks `proposed_at_s`: a coordinator's estimate of the time can be a second behind.
+    pub fn record_spend(&mut self, purpose: &Purpose, now_s: u64) -> Result<(), Violation> {
         if let Purpose::Withdrawal(approval) | Purpose::WithdrawalPayout { approval, .. } = purpose
             && let Act::Withdraw(withdrawal) = &approval.proposal.act
         {
+            let proposed_at_s = withdrawal.proposed_at_s;
+            Rule::Withdrawal.require_at_most("Unix time of the proposal", proposed_at_s, now_s)?;
             self.lock_times.insert(withdrawal.lock_time);
         }
+        Ok(())
     }
 
     /// Returns `false` if that is uncertain, as it is while `now_s` shows a clock that is behind.

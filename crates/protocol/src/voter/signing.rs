@@ -110,7 +110,7 @@ impl Voter {
                 let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
                 self.signed_withdrawals
                     .lock()
-                    .record_spend(&request.purpose);
+                    .record_spend(&request.purpose, context.now_s)?;
                 self.sign_jobs(&prepared.jobs, plan, nonces)
             }
         }?;

@@ -1,9 +1,9 @@
 //! Withdrawals from more outputs than one transaction takes.
 
 use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
-use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
-use lnquorum_setup::{CoordinatorDirectory, get_unix_time_s};
+use lnquorum_protocol::{Act, Cluster};
+use lnquorum_setup::{CoordinatorDirectory, ProposalFile, approve_locally, get_unix_time_s};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
@@ -339,7 +339,7 @@ async fn refusal_is_pending_unless_every_device_denies_an_earlier_signature() {
     wait_until("a signature of the restarted devices", async || {
         wallet.wait_for_started_voters().await;
         let outcome = wallet.run_withdrawal("signed").await;
-        let outcome = outcome.assert_status(PENDING_STATUS, "repeat the command");
+        let outcome = outcome.assert_status(PENDING_STATUS, "can still confirm");
         outcome.stderr.contains("injected").then_some(())
     })
     .await;
@@ -360,4 +360,22 @@ async fn console_shows_the_transfer_of_a_withdrawal_from_the_reserve() {
     ] {
         assert!(text.contains(expected), "{text}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_devices_refuse_a_withdrawal_before_the_time_of_its_proposal() {
+    let wallet = Wallet::start().await;
+    let directory = wallet.fixture.cluster.directory();
+    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
+    wallet.approve_withdrawal("amount", "--amount-sat 1000");
+    let file = ProposalFile::load(&directory.join("amount"), &wallet.cluster).unwrap();
+    let Act::Withdraw(mut withdrawal) = file.approval.proposal.act else {
+        panic!("the act is no withdrawal");
+    };
+    withdrawal.proposed_at_s += 3600;
+    let file = approve_locally(directory, Act::Withdraw(withdrawal), Vec::new()).unwrap();
+    file.save(&directory.join("early")).unwrap();
+    let outcome = wallet.run_withdrawal("early").await;
+    let expected_text = "the voters refused the request: rule withdrawal: expected Unix time";
+    outcome.assert_status(PENDING_STATUS, expected_text);
 }

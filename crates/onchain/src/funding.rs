@@ -11,6 +11,7 @@ use lnquorum_protocol::spend::{
 use lnquorum_protocol::{Channel, FundingTerms, Operation, Slot};
 
 use crate::fees::FeeTarget;
+use crate::relay::repeat_funding_relay;
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{FundingPlan, OnChainError, Wallet};
 
@@ -130,8 +131,7 @@ impl Wallet {
             return match self.bump_funding(plan, slot, &funding, true).await {
                 Ok(true) => Ok(()),
                 Ok(false) => {
-                    // bitcoind announces it again, because miners may have lost it.
-                    drop(rpc.send_transaction(&funding).await);
+                    repeat_funding_relay(rpc, &funding).await;
                     Ok(())
                 }
                 // No failure of the child is final: the funding can confirm, or just has.

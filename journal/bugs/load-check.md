@@ -1,0 +1,10 @@
+# The load generator and its checker
+
+Model-run tests use these scripts to run a cluster as separate processes under load and faults, and to check the clients' record against the promises.
+`git apply journal/bugs/load-check.patch` writes them to `drafts/`. CI does not run or lint them, because one run takes minutes.
+
+| Directory | Content |
+|---|---|
+| `drafts/load` | the node's load, its faults and the checker; its README has the commands |
+| `drafts/gateway` | a load through the gateway, and a hostile caller |
+| `drafts/operator` | upgrades from `5aad9f0` with HTLCs, withdrawals and the gateway |

@@ -140,9 +140,15 @@ impl Broadcaster<'_> {
             }
             None => max_feerate >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT),
         };
-        if !is_worth_fee && result.is_err() && !format.has_commitment_fee() {
-            let stake_sat = close.stake.total_sat;
-            return Err(OnChainError::NotWorthFee { stake_sat });
+        if !is_worth_fee && !format.has_commitment_fee() {
+            let has_mutual_close = match close.spender.filter(|_| !is_in_mempool) {
+                Some(txid) => close.deadline.is_none() && !self.is_commitment(txid).await,
+                None => false,
+            };
+            if result.is_err() || has_mutual_close {
+                let stake_sat = close.stake.total_sat;
+                return Err(OnChainError::NotWorthFee { stake_sat });
+            }
         }
         if !is_worth_fee || !is_in_mempool && self.is_confirmed(outpoint).await {
             return Ok(result?);

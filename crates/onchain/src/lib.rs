@@ -58,6 +58,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::backend::{Backend, OnChainError};
 pub use self::funding::FUNDING_TIMEOUT_BLOCKS;
 pub use self::mutual_close::is_viable_mutual_close;
+pub use self::payout::Drain;
 pub use self::record::ChannelRecord;
 use self::scheduler::Scheduler;
 pub use self::spend_events::{OutputSpend, SpendType};
@@ -286,6 +287,11 @@ impl OnChain {
     /// with the preimage's hash.
     pub fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
         self.scheduler.add_preimage(slot, htlc_id, preimage);
+    }
+
+    /// Reverts [`Self::add_preimage`] for the sources of `receipt`.
+    pub fn remove_preimage(&self, receipt: &lnquorum_protocol::Receipt) {
+        self.scheduler.remove_preimage(receipt);
     }
 
     /// Records the secret of the peer's last `revoke_and_ack`, which is never certified if the

@@ -84,6 +84,10 @@ pub(super) struct Outputs {
     pub min_spend_depth: u32,
     /// The preimages that spends of offered HTLCs revealed, by payment hash.
     pub revealed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
+    /// The preimages that our claims of incoming HTLCs revealed, by payment hash.
+    pub claimed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
+    /// The payment hash of each incoming HTLC that no block spends, and whose preimage is unknown.
+    pub unclaimable_htlcs: BTreeMap<OutPoint, [u8; 32]>,
     /// The hash, the sat and the expiry of each offered HTLC whose output is not spent at depth.
     unsettled_offers: BTreeSet<([u8; 32], u64, u32)>,
     /// The payment hash of each offered HTLC that no block spends.
@@ -252,6 +256,7 @@ impl OutputScan<'_> {
                 // An anchor is worth little more than its fee, and anyone can spend it after 16 blocks.
                 _ => continue,
             };
+            let has_action = action.is_some();
             let spend = self.visit_output(
                 &mut outputs,
                 outpoint,
@@ -280,6 +285,8 @@ impl OutputScan<'_> {
                     outputs
                         .unspent_offered_htlcs
                         .insert(outpoint, htlc.payment_hash);
+                } else if !has_action {
+                    (outputs.unclaimable_htlcs).insert(outpoint, htlc.payment_hash);
                 }
             }
         }
@@ -367,13 +374,15 @@ impl OutputScan<'_> {
         else {
             return Ok(());
         };
-        if let Some(htlc) = htlc.filter(|htlc| htlc.offerer == Side::Local)
+        if let Some(htlc) = htlc
             && let Some(preimage) =
                 extract_preimage(&transaction.input[index].witness, &htlc.payment_hash)
         {
-            outputs
-                .revealed_preimages
-                .insert(htlc.payment_hash, preimage);
+            let preimages = match htlc.offerer {
+                Side::Local => &mut outputs.revealed_preimages,
+                Side::Remote => &mut outputs.claimed_preimages,
+            };
+            preimages.insert(htlc.payment_hash, preimage);
         }
         let (owner, point, action) = match &self.closing.kind {
             ClosingKind::Local(local) => (

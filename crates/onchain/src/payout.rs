@@ -1,110 +1,242 @@
 //! The payout of a recovery, which moves both accounts to the destination of the active plan.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bitcoin::{FeeRate, Script, Transaction};
+use bitcoin::{FeeRate, OutPoint, Script, ScriptBuf, Transaction, Txid};
 use lnquorum_ledger::MempoolEntry;
-use lnquorum_protocol::RecoveryPlan;
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
     WalletInput, compute_wallet_spend_weight,
 };
+use lnquorum_protocol::{Limits, RecoveryPlan};
 
 use crate::fees::{FeeTarget, compute_fee_sat};
+use crate::mempool::find_spender;
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
+/// The result of [`Wallet::drain`].
+#[derive(Debug, Default)]
+pub struct Drain {
+    /// The payouts that it has broadcast.
+    pub payout_txids: Vec<Txid>,
+    /// The confirmed outputs of the accounts.
+    pub outpoints: Vec<OutPoint>,
+    /// Why some of them are not paid out. No error stops the other payouts.
+    pub errors: Vec<OnChainError>,
+}
+
+/// One call of [`Wallet::drain`].
+struct DrainPass<'a> {
+    wallet: &'a Wallet,
+    destination: &'a Script,
+    funding_scripts: &'a BTreeSet<ScriptBuf>,
+    limits: Limits,
+    feerate: FeeRate,
+    /// The accounts' outputs, including the change of the visited transactions.
+    outputs: BTreeMap<OutPoint, (Account, WalletInput)>,
+    /// The mempool's spends of `outputs` that are yet to be visited, parents first.
+    spender_txids: VecDeque<Txid>,
+    /// The entries of the visited ones whose change can pay for them.
+    parents: BTreeMap<Txid, MempoolEntry>,
+    drain: Drain,
+}
+
 impl Wallet {
-    /// Pays every confirmed output that is worth its fee to `destination`, which must be that of the
-    /// active recovery plan. A payout in the mempool is replaced if it pays another script, or less
-    /// than the estimate. Call it once no channel needs the wallet for fees.
-    pub async fn drain(&self, destination: &Script) -> Result<Vec<Transaction>, OnChainError> {
+    /// Pays every confirmed output of `accounts` that is worth its fee to `destination`, which must be
+    /// that of the active recovery plan. Call it once no channel needs them for fees.
+    ///
+    /// A payout in the mempool is replaced if it pays another script, or less than the estimate. So is
+    /// an underpaying transaction that pays one of `funding_scripts`, whose channel would only have to
+    /// be closed again. An underpaying withdrawal stays, and the payout of its change pays for it.
+    pub async fn drain(
+        &self,
+        destination: &Script,
+        accounts: &[Account],
+        funding_scripts: &BTreeSet<ScriptBuf>,
+    ) -> Result<Drain, OnChainError> {
         let (rpc, cluster) = (self.follower.get_rpc(), self.backend.get_cluster());
         let limits = self.backend.get_limits();
         let max_feerate = FeeRate::from_sat_per_kwu(limits.max_bump_feerate_per_kw.into());
         let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?.min(max_feerate);
-        let input_fee_sat = compute_fee_sat(feerate, WALLET_INPUT_WEIGHT);
-        let mut payouts = Vec::new();
-        for account in Account::ALL {
-            let outputs = (self.follower.list_account_outputs(cluster, &[account])).await?;
-            let inputs: Vec<_> = (outputs.iter())
-                .filter(|output| output.spending_txid.is_none())
-                .map(|output| output.input)
-                .filter(|input| input_fee_sat <= limits.compute_max_claim_fee_sat(input.value_sat))
-                .collect();
-            for chunk in inputs.chunks(MAX_SPEND_INPUT_COUNT) {
-                payouts.extend(
-                    self.send_payout(destination, account, chunk, feerate, None)
-                        .await?,
-                );
-            }
-            for txid in
-                BTreeSet::from_iter(outputs.iter().filter_map(|output| output.spending_txid))
-            {
-                let original = rpc.get_transaction(txid).await?;
-                let inputs = self.get_coins(account).list_inputs_of(&original);
-                // A claim has a channel's input, and a withdrawal has another lock time.
-                let ([output], true, RecoveryPlan::PAYOUT_LOCK_TIME) = (
-                    &original.output[..],
-                    inputs.len() == original.input.len(),
-                    original.lock_time.to_consensus_u32(),
-                ) else {
-                    continue;
-                };
-                let entry = rpc.get_mempool_entry(txid).await?;
-                let higher_feerate =
-                    FeeRate::from_sat_per_kwu(entry.compute_feerate().to_sat_per_kwu() + 1);
-                let feerate = match output.script_pubkey == *destination {
-                    true => feerate,
-                    false => feerate.max(higher_feerate),
-                };
-                payouts.extend(
-                    self.send_payout(destination, account, &inputs, feerate, Some(&entry))
-                        .await?,
-                );
+        let outputs = (self.follower.list_account_outputs(cluster, accounts)).await?;
+        let spender_txids =
+            BTreeSet::from_iter(outputs.iter().filter_map(|output| output.spending_txid));
+        let mut pass = DrainPass {
+            wallet: self,
+            destination,
+            funding_scripts,
+            limits,
+            feerate,
+            outputs: (outputs.iter())
+                .map(|output| (output.input.outpoint, (output.account, output.input)))
+                .collect(),
+            spender_txids: spender_txids.into_iter().collect(),
+            parents: BTreeMap::new(),
+            drain: Drain::default(),
+        };
+        pass.drain.outpoints.extend(pass.outputs.keys());
+        for &account in accounts {
+            let unspent = (outputs.iter())
+                .filter(|output| output.account == account && output.spending_txid.is_none());
+            let inputs = unspent.map(|output| output.input).collect();
+            for batch in group_inputs(inputs, feerate, &pass.limits) {
+                let target = FeeTarget::new(feerate, None, None);
+                let result = pass.send_payout(account, &batch, target).await;
+                pass.drain.errors.extend(result.err());
             }
         }
-        Ok(payouts)
+        while let Some(txid) = pass.spender_txids.pop_front() {
+            let result = pass.bump_spender(txid).await;
+            pass.drain.errors.extend(result.err());
+        }
+        Ok(pass.drain)
+    }
+}
+
+impl DrainPass<'_> {
+    /// Makes the inputs of the mempool's `txid` leave the accounts at the estimate.
+    async fn bump_spender(&mut self, txid: Txid) -> Result<(), OnChainError> {
+        let rpc = self.wallet.follower.get_rpc();
+        let original = rpc.get_transaction(txid).await?;
+        let spent =
+            (original.input.iter()).map(|input| self.outputs.get(&input.previous_output).copied());
+        // A claim has a channel's input, and the resolver raises its fee.
+        let Some(spent) = Option::<Vec<_>>::from_iter(spent) else {
+            return Ok(());
+        };
+        let Some(&(account, first_input)) = spent.first() else {
+            return Ok(());
+        };
+        let inputs = Vec::from_iter(spent.iter().map(|(_, input)| *input));
+        let entry = rpc.get_mempool_entry(txid).await?;
+        let is_payout = original.output.len() == 1
+            && original.lock_time.to_consensus_u32() == RecoveryPlan::PAYOUT_LOCK_TIME;
+        let mut feerate = self.feerate;
+        if is_payout && original.output[0].script_pubkey != *self.destination {
+            let paid_per_kwu = entry.compute_feerate().to_sat_per_kwu();
+            feerate = feerate.max(FeeRate::from_sat_per_kwu(paid_per_kwu + 1));
+        }
+        let mut target = FeeTarget::new(feerate, Some(&entry), None);
+        if let Some(&parent) = self.parents.get(&first_input.outpoint.txid) {
+            target = target.map(|target| target.with_fee_parent(parent));
+        }
+        if is_payout {
+            return self.send_payout(account, &inputs, target).await.map(drop);
+        }
+        let is_funding = (original.output.iter())
+            .any(|output| self.funding_scripts.contains(&output.script_pubkey));
+        if is_funding && self.send_payout(account, &inputs, target).await? {
+            tracing::info!(%txid, "a payout has replaced this underpaying funding");
+            return Ok(());
+        }
+        self.parents.insert(txid, entry);
+        let is_underpaying = target.is_some();
+        if !self.pay_change(&original, entry, is_underpaying).await? && is_underpaying {
+            return Err(OnChainError::AwaitingBlock(format!(
+                "transaction {txid} pays less than the estimate, and has no change that can pay for it"
+            )));
+        }
+        Ok(())
     }
 
-    /// Returns `None` if `inputs` are not worth their fee, if `original` pays `feerate`, or if no fee
-    /// within the devices' caps replaces it.
+    /// Queues the spends of the change of `parent`, and pays unspent change out if `is_underpaying`.
+    /// Returns whether the mempool then has such a child.
+    async fn pay_change(
+        &mut self,
+        parent: &Transaction,
+        entry: MempoolEntry,
+        is_underpaying: bool,
+    ) -> Result<bool, OnChainError> {
+        let wallet = self.wallet;
+        let (rpc, cluster) = (wallet.follower.get_rpc(), wallet.backend.get_cluster());
+        let (txid, mut has_child) = (parent.compute_txid(), false);
+        for (vout, output) in (0..).zip(&parent.output) {
+            let is_paid = |account: &Account| *cluster.get_script(*account) == output.script_pubkey;
+            let Some(account) = Account::ALL.into_iter().find(is_paid) else {
+                continue;
+            };
+            let input = WalletInput {
+                outpoint: OutPoint::new(txid, vout),
+                value_sat: output.value.to_sat(),
+            };
+            self.outputs.insert(input.outpoint, (account, input));
+            if let Some(child_txid) = find_spender(rpc, input.outpoint).await {
+                if !self.spender_txids.contains(&child_txid) {
+                    self.spender_txids.push_back(child_txid);
+                }
+                has_child = true;
+            // The devices sign a spend of a wallet output at index 0 only with a delay of one block.
+            } else if is_underpaying && (account, vout) != (Account::Wallet, 0) {
+                let target = FeeTarget::new(self.feerate, None, None);
+                let target = target.map(|target| target.with_fee_parent(entry));
+                has_child |= self.send_payout(account, &[input], target).await?;
+            }
+        }
+        Ok(has_child)
+    }
+
+    /// Returns false without a `target`, if `inputs` are not worth their fee, or if no fee within the
+    /// devices' caps replaces their spend.
     async fn send_payout(
-        &self,
-        destination: &Script,
+        &mut self,
         account: Account,
         inputs: &[WalletInput],
-        feerate: FeeRate,
-        original: Option<&MempoolEntry>,
-    ) -> Result<Option<Transaction>, OnChainError> {
-        let limits = self.backend.get_limits();
-        let mut lease = self.get_coins(account).lease_inputs(inputs.iter().copied());
+        target: Option<FeeTarget>,
+    ) -> Result<bool, OnChainError> {
+        let wallet = self.wallet;
+        let mut lease = (wallet.get_coins(account)).lease_inputs(inputs.iter().copied());
         let weight = compute_wallet_spend_weight(lease.inputs.len(), 1);
         let terms = ClaimCosts {
             weight,
             parent_weight: 0,
             parent_fee_sat: 0,
-            max_fee_sat: limits.compute_max_bump_fee_sat(weight),
+            max_fee_sat: self.limits.compute_max_bump_fee_sat(weight),
         };
-        let value_sat = lease.sum_values_sat();
-        let fee_sat = FeeTarget::new(feerate, original, None)
+        let fee_sat = target
             .and_then(|target| target.compute_claim_fee_sat(&terms, 0))
-            .filter(|&fee_sat| {
-                value_sat >= fee_sat + DUST_LIMIT_SAT
-                    && fee_sat <= limits.compute_max_claim_fee_sat(value_sat)
-            });
+            .filter(|&fee_sat| is_fee_allowed(fee_sat, lease.sum_values_sat(), &self.limits));
         let Some(fee_sat) = fee_sat else {
-            return Ok(None);
+            return Ok(false);
         };
         let request = SpendRequest {
-            purpose: Purpose::Drain(destination.into()),
+            purpose: Purpose::Drain(self.destination.into()),
             wallet_inputs: lease.inputs.clone(),
             fee_sat,
             account,
         };
-        let transaction = self.backend.sign_spend(request).await?;
-        (self.follower.get_rpc().send_transaction(&transaction)).await?;
+        let transaction = wallet.backend.sign_spend(request).await?;
+        (wallet.follower.get_rpc().send_transaction(&transaction)).await?;
         lease.record_spend();
-        Ok(Some(transaction))
+        self.drain.payout_txids.push(transaction.compute_txid());
+        Ok(true)
     }
+}
+
+fn is_fee_allowed(fee_sat: u64, value_sat: u64, limits: &Limits) -> bool {
+    value_sat >= fee_sat + DUST_LIMIT_SAT && fee_sat <= limits.compute_max_claim_fee_sat(value_sat)
+}
+
+/// Groups the `inputs` that exceed their own fee into payouts. The devices cap the fee of a whole
+/// payout, so each omits only as many of its smallest inputs as that cap requires.
+fn group_inputs(
+    mut inputs: Vec<WalletInput>,
+    feerate: FeeRate,
+    limits: &Limits,
+) -> Vec<Vec<WalletInput>> {
+    inputs.retain(|input| input.value_sat > compute_fee_sat(feerate, WALLET_INPUT_WEIGHT));
+    inputs.sort_by_key(|input| Reverse(input.value_sat));
+    let trim_batch = |batch: &[WalletInput]| {
+        let mut prefixes = (1..=batch.len()).rev().map(|count| &batch[..count]);
+        let allowed = prefixes.find(|prefix| {
+            let fee_sat = compute_fee_sat(feerate, compute_wallet_spend_weight(prefix.len(), 1));
+            let value_sat = prefix.iter().map(|input| input.value_sat).sum();
+            is_fee_allowed(fee_sat, value_sat, limits)
+        });
+        allowed.map(<[_]>::to_vec)
+    };
+    (inputs.chunks(MAX_SPEND_INPUT_COUNT))
+        .filter_map(trim_batch)
+        .collect()
 }

@@ -37,6 +37,8 @@ pub(super) struct PassCache {
     signed_commitment: Option<SignedClose>,
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
+    /// The scan of other processes' claims of incoming HTLCs.
+    claim_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
     reported_spends: ReportedSpends,
 }
@@ -199,15 +201,16 @@ impl<'a> Pass<'a> {
         }
         let local_txid = signed.transaction.compute_txid();
         let txid = (find_spender(rpc, funding_outpoint).await).unwrap_or(local_txid);
-        // The stake does not pay for the replacement of a mutual close whose fee is too low.
+        // The stake is worth a close, so a recovery must not end without this channel.
         if txid != local_txid
             && Some(txid) == spender
             && close.deadline.is_none()
             && !channel.parameters().format.has_commitment_fee()
             && !broadcaster.is_commitment(txid).await
         {
-            let stake_sat = close.stake.total_sat;
-            return Err(OnChainError::NotWorthFee { stake_sat });
+            return Err(OnChainError::AwaitingBlock(format!(
+                "mutual close {txid} pays less than the estimate, and no fee within the caps replaces it"
+            )));
         }
         Ok(txid)
     }
@@ -534,6 +537,13 @@ impl<'a> Pass<'a> {
             .scan_spends(ledger.get_rpc(), &outputs.unspent_offered_htlcs)
             .await;
         outputs.revealed_preimages.extend(&scan.preimages);
+        // Any claim of ours gives the payer the preimage, so the payment's other parts are due too.
+        let claim_scan = &mut self.cache.claim_scan;
+        (claim_scan.scan_spends(ledger.get_rpc(), &outputs.unclaimable_htlcs)).await;
+        outputs.claimed_preimages.extend(&claim_scan.preimages);
+        if !outputs.claimed_preimages.is_empty() {
+            (self.scheduler).distribute_preimages(&outputs.claimed_preimages);
+        }
         let evidence = closing.build_evidence(channel);
         let is_at_depth = closing.is_complete() && closing_depth >= limits.confirmation_depth;
         self.report_offered_htlcs(record, &outputs, is_at_depth.then_some(evidence))

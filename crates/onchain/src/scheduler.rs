@@ -220,6 +220,20 @@ impl Scheduler {
         }
     }
 
+    /// Holds the lock for all sources, so that a pass that finds the preimage in a claim restores each.
+    pub fn remove_preimage(&self, receipt: &lnquorum_protocol::Receipt) {
+        let mut table = self.table.lock();
+        for &Source { slot, htlc_id } in &receipt.sources {
+            let Some(entry) = table.entries.get_mut(&slot) else {
+                continue;
+            };
+            (entry.preimages).remove_preimage(Some(htlc_id), receipt.preimage);
+            if entry.task.is_some() {
+                self.schedule_pass(&mut table, slot, CloseReason::Requested);
+            }
+        }
+    }
+
     /// Gives each of `preimages`, by payment hash, to every channel with an incoming HTLC on it.
     pub fn distribute_preimages(&self, preimages: &BTreeMap<[u8; 32], [u8; 32]>) {
         let mut matches = Vec::new();

@@ -30,10 +30,12 @@ IS_UPGRADE = "--upgrade" in sys.argv
 DEVICE_INDEXES = (0, 1, 2)
 DEVICES = [f"device{index}" for index in DEVICE_INDEXES]
 CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 1_000_000, 10_000
+# The search covers all slots. These take two batches; the default's million take minutes.
+LIMITS = "max_slot_count = 17000\n"
 
 
 def check_recovery(cluster, is_control):
-    (select_old_release if IS_UPGRADE else Cluster.set_up)(cluster, slot_pool_size=4)
+    (select_old_release if IS_UPGRADE else Cluster.set_up)(cluster, slot_pool_size=4, limits=LIMITS)
     for name in DEVICES:
         cluster.check_command(f"setup backup --dir {name} --output {name}.backup")
         shutil.copytree(cluster.root / name, cluster.root / f"{name}.old")
@@ -70,7 +72,7 @@ def check_recovery(cluster, is_control):
         cluster.start_voter(name)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
     require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + CHANNEL_BALANCES_SAT - cluster.get_balance(DESTINATION)
     return (

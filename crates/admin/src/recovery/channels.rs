@@ -10,8 +10,8 @@ use lnquorum_client::SlotRecord;
 use lnquorum_console::has_unspent_output;
 use lnquorum_ledger::{LedgerView, RpcError, SearchStage};
 use lnquorum_protocol::{
-    BallotProposal, Channel, CommitmentId, LocalCommitment, RecoveryPlan, Refusal, Request,
-    Response, Slot, SlotState,
+    BallotProposal, Channel, CommitmentId, LocalCommitment, RecoveryPlan, Request, Response, Slot,
+    SlotState,
 };
 use serde::Serialize;
 
@@ -100,8 +100,18 @@ impl Recovery {
     /// Returns the plan that pays `destination`, and gives the devices the states that it names.
     /// It binds no device, and omits a channel of which no version is admitted by all of them.
     pub async fn build_plan(&self, destination: ScriptBuf) -> Result<RecoveryPlan, AdminError> {
-        self.catch_up_devices().await?;
-        let candidates = self.records.iter().filter_map(|record| {
+        // Any commitment may be revoked, and the claims on a confirmed one need no plan.
+        if !self.lost_devices.is_empty() {
+            self.catch_up_devices().await?;
+            return Ok(RecoveryPlan {
+                devices: self.devices,
+                destination,
+                commitments: Vec::new(),
+            });
+        }
+        let refused_slots = &self.catch_up_devices().await? | &self.refused_slots;
+        let records = (self.records.iter()).filter(|record| !refused_slots.contains(&record.slot));
+        let candidates = records.filter_map(|record| {
             let channel = record.certified.as_ref()?.state.channel.as_ref()?;
             let status = self.get_funding_status(record.slot, channel);
             let versions = self.select_commitments(record, channel);
@@ -126,15 +136,19 @@ impl Recovery {
         channel: &Channel,
         versions: Vec<PlannedCommitment>,
     ) -> Result<Option<CommitmentId>, AdminError> {
+        let known_versions = list_commitments(record);
         for (index, (commitment, proposal)) in versions.into_iter().enumerate() {
             if self.get_funding_status(record.slot, channel) == FundingStatus::Spent
                 && self.is_settled(channel, &commitment).await
             {
                 return Ok(None);
             }
+            let has_sibling = (known_versions.iter()).any(|(other, _)| {
+                other.content.number == commitment.content.number && *other != commitment
+            });
             let is_admitted = match (proposal, record.certified.clone()) {
                 (Some(proposal), _) => self.send_proposal(proposal).await?,
-                (None, _) if index == 0 => true,
+                (None, _) if index == 0 && !has_sibling => true,
                 // A device may be locked on, or bound to, the version that another has refused.
                 (None, Some(certified))
                     if commitment.content.number + 1 == certified.state.get_next_local_number() =>
@@ -151,23 +165,22 @@ impl Recovery {
         }
         tracing::warn!(
             slot = record.slot,
-            "the plan omits this channel: an earlier approval has bound a device to a version that another refuses; use other devices, or ask the peer to close"
+            "the plan omits this channel: each version of its commitment is refused by a device; plan again, use other devices, or ask the peer to close"
         );
         Ok(None)
     }
 
     /// Returns whether every device has stored the version of `proposal`.
     async fn send_proposal(&self, proposal: BallotProposal) -> Result<bool, AdminError> {
+        let slot = proposal.get_slot();
         let request = Request::AdoptRecoveryVersion(Arc::new(proposal));
         for device in self.devices.iter() {
             let response = self.client.request(device, request.clone()).await;
             match response.map_err(convert_client_error)? {
                 Response::Recorded => {}
-                Response::Refused(Refusal::Conflict) => return Ok(false),
                 Response::Refused(refusal) => {
-                    return Err(AdminError::Unavailable(format!(
-                        "device{device} refused a proposed version: {refusal}"
-                    )));
+                    tracing::info!(slot, device, %refusal, "a proposed version is refused");
+                    return Ok(false);
                 }
                 _ => return Err(crate::build_response_error("Recorded")),
             }
@@ -251,9 +264,8 @@ impl Recovery {
             )
     }
 
-    /// Lists, in order of preference, the versions of our commitment that has confirmed, whose HTLC
-    /// transactions the plan must authorize, or else of the newest, unless another transaction has
-    /// closed the channel at depth, or a device has lost its state.
+    /// Lists, in order of preference, the versions of our commitment that has confirmed, or else of
+    /// the newest, unless another transaction has closed the channel at depth.
     fn select_commitments(&self, record: &SlotRecord, channel: &Channel) -> Vec<PlannedCommitment> {
         let mut candidates = list_commitments(record);
         let spend = (self.follower).get_spend(&channel.parameters().funding_outpoint);
@@ -272,9 +284,7 @@ impl Recovery {
         let newest = (record.certified.as_ref())
             .and_then(|certified| record.candidates.select_version(certified));
         let min_number = newest.map_or(0, |(_, version)| version.get_number());
-        candidates.retain(|(local, _)| {
-            self.lost_devices.is_empty() && local.content.number >= min_number
-        });
+        candidates.retain(|(local, _)| local.content.number >= min_number);
         candidates.sort_by_key(|(local, _)| Reverse(local.content.number));
         candidates
     }

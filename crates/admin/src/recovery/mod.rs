@@ -58,6 +58,8 @@ pub struct Recovery {
     records: Vec<SlotRecord>,
     /// The channels whose peer named an outpoint that is not the channel's funding output.
     misfunded_slots: BTreeSet<Slot>,
+    /// The slots of which a device has refused an imported state. Their records may be outdated.
+    refused_slots: BTreeSet<Slot>,
     /// The result of [`Self::find_openings`] when the records were read.
     openings: Vec<(Arc<SlotState>, FundingStatus)>,
     /// Whether any device has stored the epoch of a node process.
@@ -96,6 +98,7 @@ impl Recovery {
             lost_devices,
             records: Vec::new(),
             misfunded_slots: BTreeSet::new(),
+            refused_slots: BTreeSet::new(),
             openings: Vec::new(),
             has_node_epoch: epoch_flags.contains(&true),
         };
@@ -149,7 +152,8 @@ impl Recovery {
                             .is_ok_and(|index| self.records[index].candidates.has_recovery_choice())
                 });
                 for device in self.devices.iter() {
-                    self.send_states(device, states.clone()).await?;
+                    let refused_slots = self.send_states(device, states.clone()).await?;
+                    self.refused_slots.extend(refused_slots);
                 }
                 self.read_records().await?;
             }
@@ -212,51 +216,48 @@ impl Recovery {
     }
 
     /// Brings each device to the highest certified states, against which its console checks a plan.
-    async fn catch_up_devices(&self) -> Result<(), AdminError> {
+    /// Returns the slots whose state a device has refused.
+    async fn catch_up_devices(&self) -> Result<BTreeSet<Slot>, AdminError> {
         let step_count: u64 = self
             .iter_certified()
             .map(|certified| certified.state.sequence + 1)
             .sum();
+        let mut refused_slots = BTreeSet::new();
         for device in self.devices.iter() {
             if read_status(&self.client, device)
                 .await
                 .is_none_or(|status| status.step_count != step_count)
             {
-                self.send_states(device, self.iter_certified().cloned().collect())
-                    .await?;
+                let states = self.iter_certified().cloned().collect();
+                refused_slots.extend(self.send_states(device, states).await?);
             }
         }
-        Ok(())
+        Ok(refused_slots)
     }
 
+    /// Returns the slots of the `states` that `device` refuses.
     async fn send_states(
         &self,
         device: VoterIndex,
         states: Vec<Arc<CertifiedState>>,
-    ) -> Result<(), AdminError> {
-        self.send_records(device, states.into_iter().map(Request::Adopt).collect())
-            .await
-    }
-
-    /// Sends `requests`, each of which `device` must record.
-    async fn send_records(
-        &self,
-        device: VoterIndex,
-        requests: Vec<Request>,
-    ) -> Result<(), AdminError> {
-        let send_record = async |request| match (self.client.request(device, request).await)
-            .map_err(convert_client_error)?
-        {
-            Response::Recorded => Ok(()),
-            Response::Refused(refusal) => Err(AdminError::Unavailable(format!(
-                "device{device} refused a record of another device: {refusal}"
-            ))),
-            _ => Err(crate::build_response_error("Recorded")),
+    ) -> Result<Vec<Slot>, AdminError> {
+        let send_state = async |certified: Arc<CertifiedState>| {
+            let slot = certified.state.slot;
+            let response = self.client.request(device, Request::Adopt(certified)).await;
+            match response.map_err(convert_client_error)? {
+                Response::Recorded => Ok(None),
+                Response::Refused(refusal) => {
+                    tracing::warn!(slot, device, %refusal, "the plan omits this channel: a device refuses its latest state; plan again, use other devices, or ask the peer to close");
+                    Ok(Some(slot))
+                }
+                _ => Err(crate::build_response_error("Recorded")),
+            }
         };
-        stream::iter(requests)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, send_record)
-            .await
+        let sends = stream::iter(Vec::from_iter(states.into_iter().map(send_state)));
+        let slots: Vec<_> = (sends.buffer_unordered(CONCURRENT_ADOPTION_COUNT))
+            .try_collect()
+            .await?;
+        Ok(slots.into_iter().flatten().collect())
     }
 
     fn iter_certified(&self) -> impl Iterator<Item = &Arc<CertifiedState>> {

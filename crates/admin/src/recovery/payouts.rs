@@ -58,13 +58,26 @@ impl Recovery {
     }
 
     /// Returns what each foreign script has received from the confirmed transactions that spend only
-    /// `account_outpoints`.
+    /// `account_outpoints`, or their change: a payout can confirm in the block of its parent.
     pub(super) async fn sum_payouts_sat(
         &self,
         account_outpoints: &BTreeSet<OutPoint>,
     ) -> Result<BTreeMap<ScriptBuf, u64>, RpcError> {
-        let outpoints = Vec::from_iter(account_outpoints.iter().copied());
-        let spends = (self.follower.get_rpc().find_confirmed_spends(&outpoints)).await?;
+        let scripts = Account::ALL.map(|account| self.cluster().get_script(account));
+        let (mut account_outpoints, mut spends) = (account_outpoints.clone(), BTreeMap::new());
+        let mut unsearched = Vec::from_iter(account_outpoints.iter().copied());
+        while !unsearched.is_empty() {
+            let rpc = self.follower.get_rpc();
+            let found = (rpc.find_confirmed_spends(&std::mem::take(&mut unsearched))).await?;
+            for ConfirmedSpend { transaction, .. } in found.values() {
+                let txid = transaction.compute_txid();
+                let change = ((0..).zip(&transaction.output))
+                    .filter(|(_, output)| scripts.contains(&&output.script_pubkey))
+                    .map(|(vout, _)| OutPoint::new(txid, vout));
+                unsearched.extend(change.filter(|outpoint| account_outpoints.insert(*outpoint)));
+            }
+            spends.extend(found);
+        }
         let mut payouts_sat = BTreeMap::new();
         for (outpoint, ConfirmedSpend { transaction, .. }) in spends {
             let mut inputs = transaction.input.iter().map(|input| &input.previous_output);
@@ -77,8 +90,8 @@ impl Recovery {
                 }
             }
         }
-        for account in Account::ALL {
-            payouts_sat.remove(self.cluster().get_script(account));
+        for script in scripts {
+            payouts_sat.remove(script);
         }
         Ok(payouts_sat)
     }

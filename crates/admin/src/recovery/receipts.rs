@@ -2,29 +2,69 @@
 //!
 //! Such a record may be complete or a minority's, so the states and the ledger decide.
 
+use std::collections::BTreeSet;
+
 use lnquorum_channel::Side;
+use lnquorum_client::PreimageListing;
 use lnquorum_ledger::LedgerView;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::{MIN_CLAIM_BLOCKS, Receipt};
 
 use super::Recovery;
 
+/// The receipts whose record is incomplete.
+pub(super) struct IncompleteReceipts {
+    /// Those whose preimage the resolver lacks.
+    withheld: Vec<Receipt>,
+    /// Those whose preimage it has for as long as they may be claimed.
+    released: Vec<Receipt>,
+    /// The preimages with a complete record in some channel, which the resolver keeps.
+    recorded_preimages: BTreeSet<[u8; 32]>,
+}
+
+impl From<PreimageListing> for IncompleteReceipts {
+    fn from(listing: PreimageListing) -> Self {
+        let recorded = listing.heights.values().flat_map(|heights| heights.keys());
+        Self {
+            recorded_preimages: recorded.map(|item| item.preimage).collect(),
+            withheld: listing.withheld_receipts,
+            released: Vec::new(),
+        }
+    }
+}
+
 impl Recovery {
-    /// Moves those of `receipts` that may now be claimed to `onchain`.
-    pub(super) fn claim_receipts(&self, onchain: &OnChain, receipts: &mut Vec<Receipt>) {
-        for receipt in receipts.extract_if(.., |receipt| self.may_claim_receipt(receipt)) {
+    /// Gives `onchain` the preimages of the `receipts` that may now be claimed, and removes the others.
+    /// The resolver itself finds a removed one again if a claim in the mempool has it.
+    pub(super) fn claim_receipts(&self, onchain: &OnChain, receipts: &mut IncompleteReceipts) {
+        let height = self.follower.get_height();
+        let IncompleteReceipts {
+            withheld,
+            released,
+            recorded_preimages,
+        } = receipts;
+        for receipt in withheld.extract_if(.., |receipt| self.may_claim_receipt(receipt, height)) {
             for source in &receipt.sources {
                 onchain.add_preimage(source.slot, Some(source.htlc_id), receipt.preimage);
             }
+            if !recorded_preimages.contains(&receipt.preimage) {
+                released.push(receipt);
+            }
+        }
+        let is_late =
+            |receipt: &mut Receipt| height.is_some() && !self.may_claim_receipt(receipt, height);
+        for receipt in released.extract_if(.., is_late) {
+            onchain.remove_preimage(&receipt);
+            withheld.push(receipt);
         }
     }
 
-    /// Tells whether every part of `receipt` can still be claimed, or a peer may have its preimage.
+    /// Tells whether every part of `receipt` can be claimed after `height`, or a peer may have its preimage.
     ///
     /// A finished part has failed: before a fulfillment the node marks the receipt as disclosed, and
     /// the client withholds no such receipt.
-    fn may_claim_receipt(&self, receipt: &Receipt) -> bool {
-        let mut min_expiry = u32::MAX;
+    fn may_claim_receipt(&self, receipt: &Receipt, height: Option<u32>) -> bool {
+        let mut is_timely = true;
         for source in &receipt.sources {
             let records = (self.records.iter()).filter(|record| record.slot == source.slot);
             let states = records.flat_map(|record| {
@@ -38,9 +78,17 @@ impl Recovery {
                 let live = (state.channel.as_ref())
                     .and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id))
                     .filter(|live| live.removal.is_none());
-                min_expiry = min_expiry.min(live.map_or(0, |live| live.htlc.cltv_expiry));
+                let is_closed = state.channel.as_ref().is_some_and(|channel| {
+                    (self
+                        .follower
+                        .get_spend(&channel.parameters().funding_outpoint))
+                    .is_some()
+                });
+                let claim_blocks = MIN_CLAIM_BLOCKS - u32::from(is_closed);
+                is_timely &= (live.zip(height))
+                    .is_some_and(|(live, height)| height + claim_blocks <= live.htlc.cltv_expiry);
             }
         }
-        (self.follower.get_height()).is_some_and(|height| height + MIN_CLAIM_BLOCKS <= min_expiry)
+        is_timely
     }
 }

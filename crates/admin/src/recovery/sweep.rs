@@ -10,7 +10,7 @@ use lnquorum_client::SlotRecord;
 use lnquorum_ledger::{LedgerView, RpcError, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Approval, CommitmentId, RecoveryPlan, Slot};
+use lnquorum_protocol::{Act, Approval, Channel, CommitmentId, RecoveryPlan, Slot, SlotState};
 use tokio::sync::watch;
 
 use super::backend::RecoveryBackend;
@@ -145,12 +145,14 @@ impl Recovery {
         let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
         let mut first_drain_height = None;
         let mut unrequested = commitments;
-        let mut account_outpoints = BTreeSet::new();
-        let mut withheld_receipts = listing.withheld_receipts;
+        let (mut account_outpoints, mut payout_errors) = (BTreeSet::new(), BTreeSet::new());
+        let mut receipts = listing.into();
         loop {
-            self.claim_receipts(&onchain, &mut withheld_receipts);
+            self.claim_receipts(&onchain, &mut receipts);
             account_outpoints.extend(self.list_account_outpoints());
             self.request_closes(&onchain, &mut unrequested);
+            // Before the progress, so that a close between the two readings cannot hide a planned channel.
+            let omitted_count = plan.map_or(0, |plan| self.count_omitted_channels(&onchain, plan));
             let progress = measure_progress();
             let is_unchanged = reported.as_ref() == Some(&progress);
             if !is_unchanged {
@@ -179,13 +181,28 @@ impl Recovery {
             {
                 return Ok(progress);
             }
+            let awaits_only_peers = is_unchanged
+                && progress.open_count == omitted_count
+                && progress.resolving_count + progress.searched_count == 0;
+            // The fee reserve stays for a later plan that names an omitted channel.
+            let accounts: &[Account] = match is_resolved || options.drains_early {
+                true => &Account::ALL,
+                false if awaits_only_peers => &[Account::Wallet],
+                false => &[],
+            };
             if let Some(plan) = plan
-                && (is_resolved || options.drains_early)
+                && !accounts.is_empty()
                 && let Some(height) = self.follower.get_height()
             {
                 let depth = self.limits.get_limits().confirmation_depth;
                 let start_height = *first_drain_height.get_or_insert(height);
-                let drain = self.drain_wallet(&onchain, &plan.destination, &mut account_outpoints);
+                let drain = self.drain_wallet(
+                    &onchain,
+                    &plan.destination,
+                    accounts,
+                    &mut account_outpoints,
+                    &mut payout_errors,
+                );
                 let error = match drain.await {
                     Ok(true) => {
                         waiting_height = Some(height + depth);
@@ -332,20 +349,54 @@ impl Recovery {
         progress
     }
 
-    /// Returns whether any wallet output has a spend that is not confirmed yet. Adds the inputs of the
-    /// payouts to `account_outpoints`.
+    /// Counts the open channels that `plan` omits. Only their peers can close them.
+    fn count_omitted_channels(&self, onchain: &OnChain, plan: &RecoveryPlan) -> usize {
+        let is_omitted = |&(state, channel): &(&SlotState, &Channel)| {
+            (plan
+                .commitments
+                .binary_search_by_key(&state.slot, |id| id.slot))
+            .is_err()
+                && self.get_funding_status(state.slot, channel) == FundingStatus::Open
+                && onchain.get_abandoned_stake_sat(state.slot).is_none()
+        };
+        self.iter_channels().filter(is_omitted).count()
+    }
+
+    /// Returns whether a payout of `accounts` has failed, or any wallet output has a spend that is not
+    /// confirmed yet. Adds the inputs of the payouts to `account_outpoints`, and logs each error that
+    /// `last_errors`, those of the previous call, lacks.
     async fn drain_wallet(
         &self,
         onchain: &OnChain,
         destination: &Script,
+        accounts: &[Account],
         account_outpoints: &mut BTreeSet<OutPoint>,
+        last_errors: &mut BTreeSet<String>,
     ) -> Result<bool, OnChainError> {
         let outpoints = self.list_account_outpoints();
-        let payouts = onchain.get_wallet().drain(destination).await?;
-        for payout in &payouts {
-            tracing::info!(txid = %payout.compute_txid(), "paid the wallet to the destination");
-            account_outpoints.extend(payout.input.iter().map(|input| input.previous_output));
+        let openings = (self.openings.iter()).filter_map(|(state, _)| state.channel.as_ref());
+        let funding_scripts = (self.iter_channels().map(|(_, channel)| channel))
+            .chain(openings)
+            .filter(|channel| {
+                let outpoint = &channel.parameters().funding_outpoint;
+                self.follower.get_unspent_output(outpoint).is_none()
+                    && !self.follower.is_known_spent(outpoint)
+            })
+            .map(|channel| channel.setup.context.build_funding_output().script_pubkey)
+            .collect();
+        let wallet = onchain.get_wallet();
+        let drain = wallet
+            .drain(destination, accounts, &funding_scripts)
+            .await?;
+        for txid in &drain.payout_txids {
+            tracing::info!(%txid, "paid the wallet to the destination");
         }
+        account_outpoints.extend(drain.outpoints);
+        let errors = BTreeSet::from_iter(drain.errors.iter().map(ToString::to_string));
+        for error in errors.difference(last_errors) {
+            tracing::warn!(%error, "cannot drain the wallet; retrying");
+        }
+        *last_errors = errors;
         let spenders = self
             .follower
             .get_rpc()
@@ -353,7 +404,8 @@ impl Recovery {
             .await?;
         // A block may have taken a spend out of the mempool, and brought change.
         self.follower.wait_until_current().await;
-        Ok(!payouts.is_empty()
+        Ok(!drain.payout_txids.is_empty()
+            || !last_errors.is_empty()
             || spenders.iter().any(Option::is_some)
             || self.list_account_outpoints() != outpoints)
     }

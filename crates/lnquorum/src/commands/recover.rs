@@ -313,8 +313,9 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
             format_address(&cluster, script)
         );
     }
-    let outcome =
-        format!("{payout}. {remaining_sat} sat remain that are worth less than their fee.");
+    let outcome = format!(
+        "{payout}. {remaining_sat} sat remain in outputs that are too small for the current feerate."
+    );
     match describe_lost_state(&recovery) {
         None if progress.count_uncertified() > 0 => println!(
             "The funds that were found are swept: {outcome}\n{} channels are still open, and only their peers can close them; `recover status` lists them.\nKeep the devices, and run this again after a peer has closed.",

@@ -1,0 +1,16 @@
+# A recovery revealed a preimage for one part, and its successor abandoned the other
+
+**Found by** a model-run test of the operator's tools.
+
+**Symptom.** A first recovery claimed a 10,000 sat part with the record of one device, which then failed. The next set never claimed the 490,000 sat part.
+
+**Cause.** The resolver took preimages only from spends of offered HTLCs.
+
+**Fix.** It also reads our own claims of incoming HTLCs, in blocks and in the mempool, and gives the preimage to every incoming HTLC with that hash.
+The node, the gateway, the watchtower and the recovery share that code. These preimages settle no offered HTLC.
+
+**Rejected.** Copying the record to all K devices: a set without a common device would still lack it.
+
+**Cost.** One mempool query in each pass over a closed channel with an incoming HTLC whose preimage is unknown. An unfailed HTLC that repeats the hash is claimed too.
+
+**Test.** The case `node/second_recovery_omits_claimed_receipt`, also with `--variant unconfirmed`.

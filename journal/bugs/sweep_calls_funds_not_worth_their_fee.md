@@ -1,0 +1,11 @@
+# `recover sweep` left funds behind as "worth less than their fee"
+
+**Found by** a model-run test of the operator's tools (the outputs), and by its reading (the channel).
+
+**Symptom.** At 100 sat/vB it left ten outputs of 10,000 sat, which cost 5,750 sat each. It also counted a channel with our 500,000 sat as resolved and abandoned, while its mutual close underpaid in the mempool.
+
+**Cause.** The payout applied `max_claim_fee_percent` to each input, but the devices apply it to the transaction. The resolver reported `NotWorthFee` whenever it could not replace a mutual close, whatever the stake.
+
+**Fix.** A payout takes each input that exceeds its own fee, as far as the transaction's cap allows. Only the stake decides `NotWorthFee`; otherwise the channel stays open, and the sweep waits.
+
+**Tests.** The cases `operator/sweep_omits_small_outputs` and `operator/sweep_abandons_underpaying_mutual_close`.

@@ -1,0 +1,36 @@
+"""`recover sweep` must pay for a close from the outputs that the devices report, while `scantxoutset` fails.
+
+With --control the scan works.
+"""
+
+from operator_harness import approve_plan, freeze_devices
+from rotation_harness import Peers, run_scenario, wait_until
+
+DEVICE_INDEXES = (0, 1, 2)
+
+
+def check_close(cluster, is_control):
+    cluster.set_up(slot_pool_size=4)
+    cluster.start_all()
+    peers = Peers(cluster, 1)
+    (channel,) = peers.open_channels([0])
+    for name in ["node", "watchtower", *cluster.voters[3:]]:
+        cluster.stop_process(name)
+    # The follower of the recovery must not find the outputs in recent blocks.
+    cluster.mine_blocks(300)
+    if not is_control:
+        error = {"code": -8, "message": "Scan already in progress"}
+        cluster.call_ledger("simsetbehavior", {"errors": {"scantxoutset": error}})
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+
+    def mine_until_closed():
+        cluster.mine_blocks(1)
+        return peers.is_funding_spent(channel)
+
+    is_closed = bool(wait_until(mine_until_closed, 60, 0.5))
+    return is_closed, "a confirmed commitment", f"{is_closed=}: {cluster.read_last_line('sweep')}"
+
+
+run_scenario(check_close)

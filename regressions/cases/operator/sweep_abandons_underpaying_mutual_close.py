@@ -1,0 +1,44 @@
+"""`recover sweep` must wait for a large channel whose underpaying mutual close no fee within the caps replaces.
+
+The close pays 60 sat/vB, `max_bump_feerate_per_kw` is 10 sat/vB, and blocks take 100 sat/vB for a while.
+With --control they take any feerate.
+"""
+
+import json
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import DESTINATION, Peers, require_true, run_scenario, wait_until
+
+DEVICE_INDEXES, MIN_PAYOUT_SAT = (0, 1, 2), 40_450_000
+
+
+def check_payout(cluster, is_control):
+    cluster.set_up(slot_pool_size=4, limits="max_bump_feerate_per_kw = 2500\n")
+    cluster.start_all()
+    Peers(cluster, 1).open_channels([0])
+    cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 60})
+    (channel,) = json.loads(cluster.check_command("channel list --json --dir node"))
+    cluster.run_command(f"channel close --dir node {channel['channel_id']}")
+    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no mutual close")
+    for name in ["node", "watchtower", *cluster.voters[3:]]:
+        cluster.stop_process(name)
+    cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 100, "mining_sat_per_vb": 0 if is_control else 100})
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "the sweep signed no commitment")
+    cluster.mine_blocks(6, 1, 0.5)
+    is_abandoned = any(
+        "abandoned" in line and " 0 abandoned" not in line for line in cluster.read_log("sweep").splitlines()
+    )
+    cluster.call_ledger("simsetbehavior", {})
+    status = mine_until_exit(cluster, "sweep", 600)
+    paid_sat = cluster.get_balance(DESTINATION)
+    return (
+        not is_abandoned and status == 0 and paid_sat >= MIN_PAYOUT_SAT,
+        f"no abandoned channel, exit status 0 and a payout of at least {MIN_PAYOUT_SAT} sat",
+        f"{is_abandoned=}, {status=}, {paid_sat=}",
+    )
+
+
+run_scenario(check_payout)

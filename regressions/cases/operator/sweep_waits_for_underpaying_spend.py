@@ -1,0 +1,45 @@
+"""`recover sweep` must end although our funding and our withdrawal underpay in the mempool.
+
+The feerate rises from 1 to 12 sat/vB after `channel open` and `wallet withdraw`, and the node is lost. The withdrawal
+must still pay its recipient. With --control both confirm before the rise.
+"""
+
+import json
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import DESTINATION, Peers, require_true, run_scenario, wait_until
+
+RECIPIENT = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
+DEVICE_INDEXES, AMOUNT_SAT = (0, 1, 2), 2_500_000
+
+
+def check_payout(cluster, is_control):
+    cluster.set_up(slot_pool_size=4)
+    cluster.fund_address(cluster.wallet_address, 30_000_000, 2)
+    cluster.start_all()
+    Peers(cluster, 1).open_channels([0])
+    approval = cluster.approve_act(f"withdrawal --address {RECIPIENT} --amount-sat {AMOUNT_SAT}")
+    cluster.run_command(f"wallet withdraw --dir node --approval {approval}")
+    (channel,) = json.loads(cluster.check_command("channel list --json --dir node"))
+    cluster.run_command(f"channel open --dir node --peer-id {channel['peer_id']} --amount-sat {AMOUNT_SAT}")
+    require_true(wait_until(lambda: len(cluster.call_ledger("getrawmempool")) == 2), "expected 2 mempool transactions")
+    for name in ["node", "watchtower", *cluster.voters[3:]]:
+        cluster.stop_process(name)
+    if is_control:
+        cluster.mine_blocks(1)
+    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 12, "estimate_sat_per_vb": 12})
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    status = mine_until_exit(cluster, "sweep", 600)
+    wallet_sat, withdrawn_sat, paid_sat = map(cluster.get_balance, (cluster.wallet_address, RECIPIENT, DESTINATION))
+    return (
+        (status, wallet_sat, withdrawn_sat) == (0, 0, AMOUNT_SAT)
+        and f"received {paid_sat} sat" in cluster.read_log("sweep"),
+        "exit status 0, an empty wallet, a confirmed withdrawal and a report of the whole payout",
+        f"{status=} after at most 600 blocks, {wallet_sat=}, {withdrawn_sat=}, {paid_sat=}: "
+        + cluster.read_last_line("sweep"),
+    )
+
+
+run_scenario(check_payout)

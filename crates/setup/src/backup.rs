@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::file::{PRIVATE_MODE, Record, read_file, write_file};
 use crate::key_file::StoredKeys;
+use crate::manifest_file::ManifestBody;
 use crate::rotation::format::{read_with_rotation, write_with_rotation};
 use crate::{
     CONFIG_FILE, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, SetupError,
@@ -16,7 +17,7 @@ use crate::{
 struct Backup {
     /// Encrypted if the key file is.
     keys: StoredKeys,
-    manifest: ManifestFile,
+    manifest: ManifestBody,
     config: Vec<u8>,
 }
 
@@ -24,15 +25,16 @@ struct Backup {
 /// Returns whether the keys in it are encrypted.
 pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, SetupError> {
     refuse_existing_file(output_path)?;
+    let keys = StoredKeys::read(&directory.join(KEY_FILE))?;
+    let manifest = ManifestFile::load(&directory.join(MANIFEST_FILE))?;
     let backup = Backup {
-        keys: StoredKeys::read(&directory.join(KEY_FILE))?,
-        manifest: ManifestFile::load(&directory.join(MANIFEST_FILE))?,
+        keys,
+        manifest: manifest.to_body(),
         config: read_file(&directory.join(CONFIG_FILE))?,
     };
-    backup.verify(&directory.join(KEY_FILE))?;
+    backup.verify(&manifest, &directory.join(KEY_FILE))?;
     let is_encrypted = matches!(backup.keys, StoredKeys::Encrypted(_));
-    let rotation = backup.manifest.rotation.clone();
-    write_with_rotation(backup, rotation, output_path)?;
+    write_with_rotation(backup, manifest.rotation, output_path)?;
     Ok(is_encrypted)
 }
 
@@ -40,26 +42,26 @@ pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, Setup
 /// configuration in `directory` is kept, because it can have later edits. Returns whether one was.
 pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<bool, SetupError> {
     refuse_existing_file(&directory.join(KEY_FILE))?;
-    let (mut backup, rotation) = read_with_rotation::<Backup>(backup_path)?;
-    backup.manifest.rotation = rotation;
-    backup.manifest.verify(backup_path)?;
-    (backup.manifest).check_against_installed(directory, backup_path)?;
-    backup.verify(backup_path)?;
+    let (backup, rotation) = read_with_rotation::<Backup>(backup_path)?;
+    let manifest = ManifestFile::from_parts(backup.manifest.clone(), rotation);
+    manifest.verify(backup_path)?;
+    manifest.check_against_installed(directory, backup_path)?;
+    backup.verify(&manifest, backup_path)?;
     create_private_directory(directory)?;
     let config_path = directory.join(CONFIG_FILE);
     let has_config = config_path.metadata().is_ok_and(|file| file.len() > 0);
     if !has_config {
         write_file(&config_path, &backup.config, PRIVATE_MODE)?;
     }
-    backup.manifest.save(&directory.join(MANIFEST_FILE))?;
+    manifest.save(&directory.join(MANIFEST_FILE))?;
     backup.keys.write(&directory.join(KEY_FILE))?;
     Ok(has_config)
 }
 
 impl Backup {
-    /// Requires that the passphrase opens the keys of `path`, and that they belong to the manifest.
-    fn verify(&self, path: &Path) -> Result<(), SetupError> {
-        KeyFile::decode(&self.keys, path.into())?.check_manifest(&self.manifest)
+    /// Requires that the passphrase opens the keys of `path`, and that they belong to `manifest`.
+    fn verify(&self, manifest: &ManifestFile, path: &Path) -> Result<(), SetupError> {
+        KeyFile::decode(&self.keys, path.into())?.check_manifest(manifest)
     }
 }
 

@@ -14,7 +14,9 @@ use crate::rotation::votes::verify_commits;
 use crate::{RosterFile, SetupError};
 
 /// The manifest with the voters' signatures. It holds no secret.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+///
+/// It has no Borsh encoding, so that no record can store it without its `rotation`.
+#[derive(Clone, Debug, PartialEq)]
 pub struct ManifestFile {
     /// What the operator confirmed.
     pub roster: RosterFile,
@@ -22,22 +24,49 @@ pub struct ManifestFile {
     pub(crate) wallet_key: SharedKey,
     /// One signature per voter, in roster order.
     pub(crate) signatures: Vec<Signature>,
-    /// Only [`Self::load`] and [`Self::save`] include it.
-    #[borsh(skip)]
+    /// `None` before the first rotation.
     pub(crate) rotation: Option<Rotation>,
+}
+
+/// The fields of a [`ManifestFile`] that version 1 stores. They lack the lineage, and so define no cluster.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ManifestBody {
+    pub roster: RosterFile,
+    group_commitments: Vec<Digest>,
+    pub wallet_key: SharedKey,
+    signatures: Vec<Signature>,
 }
 
 impl ManifestFile {
     /// Reads the file at `path`, and verifies the roster, every voter's signature and a rotation's commits.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
-        let (file, rotation) = read_with_rotation(path)?;
-        let file = Self { rotation, ..file };
+        let (body, rotation) = read_with_rotation(path)?;
+        let file = Self::from_parts(body, rotation);
         file.verify(path)?;
         Ok(file)
     }
 
     pub(crate) fn save(&self, path: &Path) -> Result<(), SetupError> {
-        write_with_rotation(self.clone(), self.rotation.clone(), path)
+        write_with_rotation(self.to_body(), self.rotation.clone(), path)
+    }
+
+    pub(crate) fn from_parts(body: ManifestBody, rotation: Option<Rotation>) -> Self {
+        Self {
+            roster: body.roster,
+            group_commitments: body.group_commitments,
+            wallet_key: body.wallet_key,
+            signatures: body.signatures,
+            rotation,
+        }
+    }
+
+    pub(crate) fn to_body(&self) -> ManifestBody {
+        ManifestBody {
+            roster: self.roster.clone(),
+            group_commitments: self.group_commitments.clone(),
+            wallet_key: self.wallet_key.clone(),
+            signatures: self.signatures.clone(),
+        }
     }
 
     /// Returns the protocol's view of the manifest.
@@ -109,6 +138,6 @@ impl ManifestFile {
     }
 }
 
-impl Record for ManifestFile {
+impl Record for ManifestBody {
     const KIND: &str = "manifest";
 }

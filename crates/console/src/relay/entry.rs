@@ -6,6 +6,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_protocol::Epoch;
+use lnquorum_setup::rotation::PARENT_MANIFEST_FILE;
 use lnquorum_setup::{MANIFEST_FILE, Name};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
@@ -34,7 +35,9 @@ impl FileName {
         let is_attempt = |text: &str| text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'-'));
         let is_valid = text.len() <= MAX_NAME_BYTES
             && match Vec::from_iter(text.split('.'))[..] {
-                ["roster" | "manifest" | "parent", "bin"] | ["node", "drain"] => true,
+                ["roster" | "manifest" | "parent", "bin"]
+                | ["parent", "manifest"]
+                | ["node", "drain"] => true,
                 [
                     author,
                     "identity" | "contribution" | "commitment" | "signature" | "address",
@@ -104,7 +107,7 @@ impl Entry {
 
     /// Two valid manifests of a rotation can have the commits of different quorums.
     pub(super) fn conflicts_with(&self, other: &Self) -> bool {
-        self.name.0 != MANIFEST_FILE
+        ![MANIFEST_FILE, PARENT_MANIFEST_FILE].contains(&self.name.as_str())
             && self.name == other.name
             && self.revision == other.revision
             && self != other

@@ -26,7 +26,7 @@ use super::addresses::add_published_addresses;
 use super::agreement::{Agreement, Outcome, SignedAttempt};
 use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::inheritance::{EncryptedRecords, hash_records, save_inherited_records};
-use super::plan::Plan;
+use super::plan::{PARENT_MANIFEST_FILE, Plan};
 use super::votes::{Commit, Votes, hash_commit};
 use super::{ATTEMPT_FILE, RECORDS_FILE, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
 use crate::file::Record;
@@ -49,6 +49,8 @@ pub struct Handover {
     carriers: DeviceSet,
     /// `None` on a replacement.
     old_keys: Option<VoterDirectory>,
+    /// With its lineage. `None` on a replacement that lacks [`PARENT_MANIFEST_FILE`].
+    old_cluster: Option<Cluster>,
     own_seal: Option<OldSeal>,
     /// `None` if an earlier command has sealed this voter, and so has published them.
     own_records: Option<InheritedRecords>,
@@ -159,19 +161,47 @@ impl Handover {
         {
             publish_drain(exchange_directory, signed.epoch)?;
         }
-        Ok(Self {
+        let new_keys = plan.load_new_keys(directory)?;
+        let old_keys = (!plan.is_replacement())
+            .then(|| VoterDirectory::load(directory))
+            .transpose()?;
+        // The `rotation roster` of format 4 has not written this file, and an exchange directory can be lost.
+        let parent_path = exchange_directory.join(PARENT_MANIFEST_FILE);
+        if old_keys.is_some() && !plan.replaced.is_empty() && !is_present(&parent_path)? {
+            std::fs::create_dir_all(exchange_directory)
+                .map_err(SetupError::from_io(exchange_directory))?;
+            (plan.parent.load_manifest(&directory.join(MANIFEST_FILE))?).save(&parent_path)?;
+        }
+        let mut handover = Self {
             directory: directory.into(),
             exchange_directory: exchange_directory.into(),
-            new_keys: plan.load_new_keys(directory)?,
-            old_keys: (!plan.is_replacement())
-                .then(|| VoterDirectory::load(directory))
-                .transpose()?,
+            new_keys,
+            old_keys,
             plan,
             carriers,
+            old_cluster: None,
             own_seal: None,
             own_records: None,
             attempt: None,
-        })
+        };
+        // Before the pause, because the manifest can be large.
+        handover.load_old_cluster()?;
+        Ok(handover)
+    }
+
+    /// Sets `old_cluster` from the installed manifest or, on a replacement, from its published copy.
+    fn load_old_cluster(&mut self) -> Result<(), SetupError> {
+        let path = self.exchange_directory.join(PARENT_MANIFEST_FILE);
+        let manifest = match &self.old_keys {
+            _ if self.old_cluster.is_some() => return Ok(()),
+            Some(old_keys) => old_keys.manifest.clone(),
+            None if is_present(&path)? => self.plan.parent.load_manifest(&path)?.to_manifest()?,
+            None => return Ok(()),
+        };
+        let cluster = Cluster::new(manifest);
+        self.old_cluster =
+            Some(cluster.map_err(|error| SetupError::InvalidRoster(error.to_string()))?);
+        Ok(())
     }
 
     /// Takes every step that the files in the exchange directory allow. The caller keeps the voter's
@@ -263,6 +293,7 @@ impl Handover {
             let reason = "this voter has aborted it; repeat `rotation abort`";
             return Err(SetupError::Rotation(reason.into()).into());
         }
+        self.load_old_cluster()?;
         let epoch = self.read_drain_epoch()?;
         let mut attempt = match self.attempt.take() {
             Some(attempt) if attempt.epoch == epoch => attempt,
@@ -282,8 +313,10 @@ impl Handover {
     fn start_attempt(&self, epoch: Epoch) -> Result<Attempt, Interruption> {
         let seals = self.exchange_seals(epoch)?;
         let seals_digest = self.verify_seals(&seals)?;
-        let cluster = Cluster::new(self.plan.parent.manifest.to_manifest()?)
-            .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
+        let Some(cluster) = &self.old_cluster else {
+            let file_names = vec![PARENT_MANIFEST_FILE.into()];
+            return Err(Interruption::MissingFiles(file_names));
+        };
         let stated = Vec::from_iter(seals.iter().map(|(voter, old)| (*voter, &old.seal)));
         let carry_plan = cluster.check_seals(&stated).map_err(convert_seal_error)?;
         self.receive_records(epoch)?;
@@ -398,6 +431,7 @@ impl Handover {
         self.require_files(vec![DRAIN_FILE.into()])?;
         let epoch = Epoch::read(&self.exchange_directory.join(DRAIN_FILE))?;
         if (self.own_seal.as_ref()).is_some_and(|own| own.seal.epoch != Some(epoch)) {
+            self.publish_refusal()?;
             return Err(Interruption::from(SetupError::Rotation(format!(
                 "{DRAIN_FILE} is not from the last node process that this voter has served; {DRAIN_ADVICE}"
             ))));
@@ -575,23 +609,22 @@ impl Handover {
     ) -> Result<ManifestFile, SetupError> {
         let parent = &self.plan.parent;
         let wallet_key = carried.find_wallet_key(&parent.manifest.wallet_key);
-        Ok(ManifestFile {
-            wallet_key: wallet_key.ok_or(CryptoError::InvalidCorrection)?,
-            rotation: Some(Rotation {
-                earlier_fingerprints: parent.fingerprints.clone(),
-                seals_digest: attempt.seals_digest,
-                commits: Votes::new(),
-                lineage: Arc::new(Lineage {
-                    cluster_id: parent.cluster_id,
-                    earlier_voters: parent.voters.clone(),
-                    carried: Arc::new(carried),
-                    retired_slots: attempt.carry_plan.retired_slots.clone(),
-                    step_limits: attempt.carry_plan.step_limits.clone(),
-                    close_limits: attempt.carry_plan.close_limits.clone(),
-                }),
+        let mut body = self.plan.manifest.clone();
+        body.wallet_key = wallet_key.ok_or(CryptoError::InvalidCorrection)?;
+        let rotation = Rotation {
+            earlier_fingerprints: parent.fingerprints.clone(),
+            seals_digest: attempt.seals_digest,
+            commits: Votes::new(),
+            lineage: Arc::new(Lineage {
+                cluster_id: parent.cluster_id,
+                earlier_voters: parent.voters.clone(),
+                carried: Arc::new(carried),
+                retired_slots: attempt.carry_plan.retired_slots.clone(),
+                step_limits: attempt.carry_plan.step_limits.clone(),
+                close_limits: attempt.carry_plan.close_limits.clone(),
             }),
-            ..self.plan.manifest.clone()
-        })
+        };
+        Ok(ManifestFile::from_parts(body, Some(rotation)))
     }
 
     fn hash_seal(&self, seal: &Seal, mask_key: &[u8; 32]) -> Digest {
@@ -610,8 +643,9 @@ impl Handover {
 
     fn format_file_name<T: Record>(&self, epoch: Epoch, author: VoterIndex) -> String {
         let name = self.plan.get_participant(author).name;
-        // A sealed voter does not read its store again, so these serve every set of carriers.
-        if T::KIND == EncryptedRecords::KIND {
+        // A sealed voter does not read its store again, so these serve every set of carriers. A voter
+        // with another --replace can have other default carriers, and its seal must reveal that.
+        if [EncryptedRecords::KIND, OldSeal::KIND].contains(&T::KIND) {
             return format!("{name}.{}.{}", epoch.number, T::KIND);
         }
         let carriers = String::from_iter(self.carriers.iter().map(|device| device.to_string()));

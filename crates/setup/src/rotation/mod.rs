@@ -31,7 +31,7 @@ pub use completion::{
 pub use drain_request::DrainRequest;
 pub use handover::{DRAIN_FILE, Handover, format_refusal_file_name, publish_drain};
 pub use pause::{FencedMarker, PauseRequest};
-pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};
+pub use plan::{NextKeyCeremony, PARENT_MANIFEST_FILE, create_next_identity, create_next_roster};
 
 use crate::{MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory};
 

@@ -8,6 +8,7 @@ use lnquorum_protocol::VoterIndex;
 
 use super::{PLAN_FILE, ROTATION_DIRECTORY, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
 use crate::file::Record;
+use crate::manifest_file::ManifestBody;
 use crate::participant::compute_host_id;
 use crate::roster::ROSTER_FILE;
 use crate::{
@@ -16,13 +17,15 @@ use crate::{
 };
 
 const PARENT_FILE: &str = "parent.bin";
+/// A copy of the old roster's `manifest.bin`, in the exchange directory.
+pub const PARENT_MANIFEST_FILE: &str = "parent.manifest";
 
 /// What a replacement must know of the old roster. The next manifest repeats it, so a false one gets
 /// no signature from a voter that continues.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Parent {
-    /// Without the result of its own rotation.
-    pub manifest: ManifestFile,
+    /// [`Self::load_manifest`] returns the complete one.
+    pub manifest: ManifestBody,
     pub cluster_id: Digest,
     /// Of every roster so far, oldest first.
     pub fingerprints: Vec<Fingerprint>,
@@ -34,7 +37,7 @@ pub(super) struct Parent {
 pub(super) struct Plan {
     pub parent: Parent,
     /// Unsigned, and with the sharing of an unused wallet key.
-    pub manifest: ManifestFile,
+    pub manifest: ManifestBody,
     pub replaced: VoterSet,
     /// The owner of the directory.
     pub voter: VoterIndex,
@@ -88,10 +91,12 @@ pub fn create_next_roster(
     directory: &Path,
     exchange_directory: &Path,
 ) -> Result<RosterFile, SetupError> {
-    let parent = Parent::load(directory)?;
+    let manifest = ManifestFile::load(&directory.join(MANIFEST_FILE))?;
+    let parent = Parent::from_manifest(&manifest)?;
     let names = parent.manifest.roster.iter_voters().map(|voter| voter.name);
     let voters = names.map(|name| Participant::load(&get_identity_path(exchange_directory, name)));
     let roster = parent.build_next_roster(voters.collect::<Result<_, _>>()?)?;
+    manifest.save(&exchange_directory.join(PARENT_MANIFEST_FILE))?;
     parent.write(&exchange_directory.join(PARENT_FILE))?;
     roster.write(&exchange_directory.join(ROSTER_FILE))?;
     Ok(roster)
@@ -108,19 +113,35 @@ fn create_rotation_directory(directory: &Path) -> Result<(), SetupError> {
 
 impl Parent {
     fn load(directory: &Path) -> Result<Self, SetupError> {
-        let mut manifest = ManifestFile::load(&directory.join(MANIFEST_FILE))?;
+        Self::from_manifest(&ManifestFile::load(&directory.join(MANIFEST_FILE))?)
+    }
+
+    fn from_manifest(manifest: &ManifestFile) -> Result<Self, SetupError> {
         let cluster_id = manifest.to_manifest()?.compute_cluster_id();
         let mut fingerprints = manifest.list_earlier_fingerprints().to_vec();
         fingerprints.push(manifest.roster.compute_fingerprint());
-        let lineage = manifest.rotation.take().map(|rotation| rotation.lineage);
+        let lineage = manifest.rotation.as_ref().map(|rotation| &rotation.lineage);
         let mut voters = lineage.map_or_else(Vec::new, |lineage| lineage.earlier_voters.clone());
         voters.push(manifest.roster.to_roster().voters);
         Ok(Self {
-            manifest,
+            manifest: manifest.to_body(),
             cluster_id,
             fingerprints,
             voters,
         })
+    }
+
+    /// Loads the manifest at `path`, and requires that it is the one of this parent.
+    pub fn load_manifest(&self, path: &Path) -> Result<ManifestFile, SetupError> {
+        let manifest = ManifestFile::load(path)?;
+        if manifest.roster != self.manifest.roster {
+            let reason = format!(
+                "expected the manifest of roster {}, which this rotation replaces",
+                self.manifest.roster.compute_fingerprint()
+            );
+            return Err(SetupError::from_invalid_file(path, reason));
+        }
+        Ok(manifest)
     }
 
     /// Returns the old roster with `voters`, none of which may have had its key before.
@@ -214,7 +235,7 @@ impl NextKeyCeremony {
         match self.ceremony.generate_keys()? {
             Progress::Waiting(missing_files) => Ok(missing_files),
             Progress::Complete(manifest) => {
-                self.plan.manifest = *manifest;
+                self.plan.manifest = manifest.to_body();
                 self.plan.write(&self.plan_path)?;
                 Ok(Vec::new())
             }
@@ -253,7 +274,8 @@ impl Plan {
             true => KeyFile::load(directory)?,
             false => KeyFile::load(&directory.join(ROTATION_DIRECTORY))?,
         };
-        keys.check_manifest(&self.manifest)?;
+        // The new keys carry no secret yet, so they match the result of key generation alone.
+        keys.check_manifest(&ManifestFile::from_parts(self.manifest.clone(), None))?;
         Ok(keys)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate,
+    Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate, CloseLimit,
     LocalCommitment, Operation, Request, Response, Rule, SealError,
 };
 use lnquorum_testkit::script::{
@@ -201,6 +201,29 @@ fn unfinished_opening_step_on_which_funds_can_depend_blocks_the_rotation() {
         check_seals(&cluster),
         Err(SealError::PendingStep(SLOT, _))
     ));
+}
+
+#[test]
+fn step_past_ready_with_an_unconfirmed_funding_leaves_only_a_close() {
+    let mut cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    let mut channel = start_opening(&cluster, node, SLOT);
+    channel.hold_local(node, Vec::new()).unwrap();
+    channel.sign_remote(node, Vec::new()).unwrap();
+    let remote_point = channel.peer.derive_point(1);
+    let operations = vec![Operation::Ready { remote_point }, Operation::Shutdown];
+    let step = node.prepare_step(SLOT, operations);
+    assert_eq!(node.collect_votes(&step).votes.len(), 5);
+
+    // The step is not part of the opening, so retiring the slot does not suffice.
+    let plan = check_seals(&cluster).unwrap();
+    assert_eq!(plan.retired_slots, [SLOT].into());
+    assert_eq!(plan.close_limits, [(SLOT, CloseLimit::MinNumber(0))].into());
+    rotate_with_node(&mut cluster, node);
+    cluster.ledger.mine(1);
+    assert!(node.collect_votes(&step).votes.is_empty());
+    let (commitment, _) = node.force_close(SLOT).unwrap();
+    cluster.ledger.mine_transactions(&[commitment]).unwrap();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! This release must read the committed files of a stopped 2-of-3 cluster, `fixtures/format-1`.
 //! The node's private formats are checked in `lnquorum_node`.
 
+mod crashed_voter;
 mod generator;
 mod resumption;
 mod snapshot;

@@ -1,6 +1,7 @@
 //! An established connection: a bounded send queue with a writer task, and a frame reader.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -39,6 +40,8 @@ pub struct FrameSender(Arc<SendQueue>);
 /// Reads frames in the order in which they were queued.
 pub struct FrameReceiver {
     stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    /// Set when the socket yields bytes. `stream` yields none until their TLS record is complete.
+    has_socket_bytes: Arc<AtomicBool>,
     buffer: BytesMut,
     idle_timeout: Duration,
     idle_deadline: Instant,
@@ -66,6 +69,7 @@ struct QueuedFrames {
 impl Connection {
     pub(crate) fn start(
         stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
+        has_socket_bytes: Arc<AtomicBool>,
         peer_key: PeerKey,
         closed: CancellationToken,
         limits: Limits,
@@ -85,6 +89,7 @@ impl Connection {
         );
         let receiver = FrameReceiver {
             stream: Box::new(read_half),
+            has_socket_bytes,
             buffer: BytesMut::new(),
             idle_timeout: limits.idle_timeout,
             idle_deadline: Instant::now() + limits.idle_timeout,
@@ -180,7 +185,7 @@ impl FrameReceiver {
     }
 
     /// Returns a receiver of whether [`Self::receive`] has waited 750 ms without any byte. Heartbeats
-    /// and parts of a large frame count, so a slow link or a busy process is not silent.
+    /// and parts of a TLS record count, so a slow link or a busy process is not silent.
     pub fn subscribe_silence(&self) -> watch::Receiver<bool> {
         self.silence.subscribe()
     }
@@ -212,6 +217,7 @@ impl FrameReceiver {
     async fn fill_buffer(&mut self) -> Result<(), ReceiveError> {
         self.buffer.reserve(READ_BYTES);
         let mut period_count = 0;
+        self.has_socket_bytes.store(false, Ordering::Relaxed);
         let byte_count = loop {
             let period_end = self.idle_deadline.min(Instant::now() + SILENCE_PERIOD);
             tokio::select! {
@@ -224,7 +230,10 @@ impl FrameReceiver {
             if period_end == self.idle_deadline {
                 return Err(ReceiveError::Timeout);
             }
-            if period_count == SILENT_PERIOD_COUNT {
+            if self.has_socket_bytes.swap(false, Ordering::Relaxed) {
+                period_count = 0;
+                self.silence.send_if_modified(mem::take);
+            } else if period_count == SILENT_PERIOD_COUNT {
                 self.silence.send_replace(true);
             }
         };

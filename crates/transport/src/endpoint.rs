@@ -13,6 +13,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::sync::CancellationToken;
 
 use crate::redial::race_attempts;
+use crate::socket::MonitoredSocket;
 use crate::tls::{TlsIdentity, parse_public_key};
 use crate::{ConnectError, Connection, Listener, PeerKey};
 
@@ -121,7 +122,7 @@ impl Endpoint {
             let socket = socket.await?;
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
-            connector.connect(name, socket).await
+            connector.connect(name, MonitoredSocket::from(socket)).await
         };
         let stream = tokio::time::timeout(self.limits.handshake_timeout, handshake)
             .await
@@ -144,7 +145,7 @@ impl Endpoint {
     /// Checks the peer's key again, because it may have been removed during the handshake.
     pub(crate) fn start_connection(
         &self,
-        stream: TlsStream<TcpStream>,
+        stream: TlsStream<MonitoredSocket>,
     ) -> Result<Connection, ConnectError> {
         let peer_key = stream
             .get_ref()
@@ -160,6 +161,13 @@ impl Endpoint {
             .get(&peer_key)
             .map(CancellationToken::child_token);
         let token = token.ok_or(ConnectError::KeyNotAllowed(peer_key))?;
-        Ok(Connection::start(stream, peer_key, token, self.limits))
+        let has_socket_bytes = stream.get_ref().0.has_bytes.clone();
+        Ok(Connection::start(
+            stream,
+            has_socket_bytes,
+            peer_key,
+            token,
+            self.limits,
+        ))
     }
 }

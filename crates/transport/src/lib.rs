@@ -14,6 +14,7 @@ mod listener;
 mod redial;
 #[cfg(test)]
 mod silence_tests;
+mod socket;
 mod tls;
 
 pub use admission::{Admission, ConnectionPool, serve_connections};

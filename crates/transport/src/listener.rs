@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::socket::MonitoredSocket;
 use crate::{
     Admission, ConnectError, Connection, ConnectionPool, Endpoint, Limits, serve_connections,
 };
@@ -22,7 +23,7 @@ const AUTHENTICATED_QUEUE_LENGTH: usize = 16;
 pub struct Listener {
     endpoint: Endpoint,
     local_address: SocketAddr,
-    authenticated: mpsc::Receiver<TlsStream<TcpStream>>,
+    authenticated: mpsc::Receiver<TlsStream<MonitoredSocket>>,
     refused_count: Arc<AtomicU64>,
 }
 
@@ -85,8 +86,11 @@ impl Listener {
     }
 
     /// Moves `stream` from the handshake thread's reactor to the caller's.
-    fn adopt_stream(&self, mut stream: TlsStream<TcpStream>) -> Result<Connection, ConnectError> {
-        let (socket, _) = stream.get_mut();
+    fn adopt_stream(
+        &self,
+        mut stream: TlsStream<MonitoredSocket>,
+    ) -> Result<Connection, ConnectError> {
+        let socket = &mut stream.get_mut().0.stream;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         self.endpoint.start_connection(stream.into())
     }
@@ -95,7 +99,7 @@ impl Listener {
 struct Handshaker {
     acceptor: TlsAcceptor,
     limits: Limits,
-    authenticated: mpsc::Sender<TlsStream<TcpStream>>,
+    authenticated: mpsc::Sender<TlsStream<MonitoredSocket>>,
     refused_count: Arc<AtomicU64>,
 }
 
@@ -119,7 +123,7 @@ impl Handshaker {
         // An eviction drops the future, possibly before its first poll.
         let mut refusal = RefusalGuard(Some(self.refused_count.clone()));
         async move {
-            let handshake = self.acceptor.accept(socket);
+            let handshake = self.acceptor.accept(MonitoredSocket::from(socket));
             let result = tokio::time::timeout(self.limits.handshake_timeout, handshake).await;
             match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(stream) => {

@@ -33,7 +33,13 @@ struct TestLink {
 }
 
 fn start_connection(stream: DuplexStream) -> Connection {
-    Connection::start(stream, [0; 32], CancellationToken::new(), Limits::default())
+    Connection::start(
+        stream,
+        Arc::default(),
+        [0; 32],
+        CancellationToken::new(),
+        Limits::default(),
+    )
 }
 
 /// The local side's bytes are never read, as if one large frame filled that direction.

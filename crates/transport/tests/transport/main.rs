@@ -279,3 +279,35 @@ async fn heartbeats_keep_an_idle_connection_open() {
     );
     assert_delivery(&dialed, &mut accepted, b"still open").await;
 }
+
+/// The relay shares the receiver's thread, so a stall of the process delays both.
+#[tokio::test]
+async fn link_of_80_kbit_per_s_is_not_silent_during_a_large_frame() {
+    const CHUNK_BYTES: usize = 500;
+    const CHUNK_INTERVAL: Duration = Duration::from_millis(50);
+    let mut fixture = Fixture::new(Limits::default());
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (relay_address, address) = (
+        relay.local_addr().unwrap(),
+        fixture.listener.local_address(),
+    );
+    tokio::spawn(async move {
+        let (mut input, mut reply_output) = relay.accept().await?.0.into_split();
+        let (mut reply_input, mut output) = TcpStream::connect(address).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut reply_input, &mut reply_output).await });
+        let mut chunk = [0; CHUNK_BYTES];
+        while let length @ 1.. = input.read(&mut chunk).await? {
+            output.write_all(&chunk[..length]).await?;
+            tokio::time::sleep(CHUNK_INTERVAL).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let connection = fixture
+        .client
+        .connect(relay_address, fixture.server.public_key());
+    let dialed = connection.await.unwrap();
+    let mut accepted = fixture.listener.accept().await.unwrap();
+    let silence = accepted.receiver.subscribe_silence();
+    assert_delivery(&dialed, &mut accepted, &vec![7; 32 << 10]).await;
+    assert!(!silence.has_changed().unwrap(), "the link was silent");
+}

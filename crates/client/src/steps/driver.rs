@@ -1,12 +1,14 @@
 //! The exclusive right to propose on one slot, and the path of a new step.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{Operation, Slot, Step, Transition, needs_attached_checks};
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::error::{ClientError, Result};
 use crate::signing::nonce_pool::LARGE_JOB_COUNT;
@@ -102,7 +104,7 @@ impl StepDriver {
             Box::pin(client.wait_for_confirming_quorum()).await;
         }
         client.shared.steps.rate.lock().count_step(Instant::now());
-        let _permit = client.shared.steps.permits.acquire().await;
+        let mut permit = client.shared.steps.permits.acquire().await.ok();
         let peer_signature_count = count_peer_signatures(&operations);
         let is_signing = peer_nonce.is_some();
         tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
@@ -165,7 +167,8 @@ impl StepDriver {
             outputs,
             standby,
         };
-        let (proposal, locked) = match self.certify_step(request, &state).await {
+        let certification = self.certify_step(request, &state);
+        let (proposal, locked) = match hold_permit_during(&mut permit, certification).await {
             Err(error) if peer_check == PeerCheck::AfterFailure => {
                 // Byzantine voters can choose the refusal, so it does not tell whether the peer is at fault.
                 check_peer_signatures(transition).await?;
@@ -242,5 +245,41 @@ impl StepDriver {
             standby.request_spare_votes();
         }
         Some(standby)
+    }
+}
+
+/// Above their memory budget, the voters defer a step without a time limit. Such steps must not take
+/// all permits from the channels whose steps the voters still admit.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs `certification`, and drops `permit` if that takes longer than [`PERMIT_TIMEOUT`].
+pub(super) async fn hold_permit_during<P, T>(
+    permit: &mut Option<P>,
+    certification: impl Future<Output = T>,
+) -> T {
+    let mut certification = pin!(certification);
+    if let Ok(result) = timeout(PERMIT_TIMEOUT, &mut certification).await {
+        return result;
+    }
+    *permit = None;
+    certification.await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::{Semaphore, oneshot};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn deferred_step_releases_its_permit_and_continues() {
+        let (permits, start) = (Semaphore::new(1), Instant::now());
+        let (mut permit, (sender, receiver)) = (permits.acquire().await.ok(), oneshot::channel());
+        let other_step = async {
+            let permit = timeout(2 * PERMIT_TIMEOUT, permits.acquire()).await;
+            sender.send((permit.is_ok(), start.elapsed())).unwrap();
+        };
+        let (result, ()) = tokio::join!(hold_permit_during(&mut permit, receiver), other_step);
+        assert_eq!(result, Ok((true, PERMIT_TIMEOUT)));
     }
 }

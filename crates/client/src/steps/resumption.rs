@@ -7,7 +7,7 @@ use lnquorum_protocol::{Refusal, Request, Response, RuleSet, SignedStep, Step, T
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
 use crate::steps::certification::VoteRequest;
-use crate::steps::driver::StepDriver;
+use crate::steps::driver::{StepDriver, hold_permit_during};
 use crate::steps::request::count_peer_signatures;
 use crate::vote_collector::VoteCollector;
 
@@ -91,9 +91,10 @@ impl StepDriver {
             };
             statements = votes;
         }
-        let _permit = client.shared.steps.permits.acquire().await;
+        let mut permit = client.shared.steps.permits.acquire().await.ok();
         let request = VoteRequest::without_outputs(step, statements);
-        match self.certify_step(request, &transition.state).await {
+        let certification = self.certify_step(request, &transition.state);
+        match hold_permit_during(&mut permit, certification).await {
             Ok(_) | Err(ClientError::Superseded) => Ok(true),
             Err(ClientError::Refused(_)) if let Some(error) = sign_check => {
                 Err(ClientError::from_unavailable(error))

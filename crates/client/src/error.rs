@@ -11,6 +11,9 @@ use crate::LogError;
 /// How long the voters must keep refusing to advance a channel before it is failed.
 const REFUSAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
+/// A refusal that follows the previous one after a longer time starts a new grace period.
+const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(60);
+
 /// Why a call failed. [`ErrorPolicy::decide_action`] tells what to do about it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ClientError {
@@ -90,6 +93,7 @@ pub enum Origin {
 pub struct ErrorPolicy {
     /// The sequence number of the state at which the voters last refused, and when they first did.
     first_refusal: Option<(u64, Instant)>,
+    last_refusal_at: Option<Instant>,
 }
 
 impl ErrorPolicy {
@@ -100,7 +104,9 @@ impl ErrorPolicy {
         if action != Action::FailChannel || !matches!(error, ClientError::Refused(_)) {
             return action;
         }
-        self.first_refusal.take_if(|(known, _)| *known != sequence);
+        let is_continued = (self.last_refusal_at.replace(Instant::now()))
+            .is_some_and(|time| time.elapsed() <= MAX_REFUSAL_INTERVAL);
+        (self.first_refusal).take_if(|(known, _)| *known != sequence || !is_continued);
         let (_, refused_at) = self.first_refusal.get_or_insert((sequence, Instant::now()));
         match refused_at.elapsed() >= REFUSAL_GRACE_PERIOD {
             true => Action::FailChannel,
@@ -245,6 +251,25 @@ mod tests {
         ] {
             assert_eq!(policy.decide_action(error, origin, sequence), expected);
             tokio::time::advance(REFUSAL_GRACE_PERIOD).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_brief_refusals_on_one_state_do_not_fail_the_channel() {
+        let (mut policy, refusal) = (
+            ErrorPolicy::default(),
+            ClientError::Refused(Refusal::Conflict),
+        );
+        for (interval, expected) in [
+            (Duration::ZERO, Action::Retry),
+            (2 * MAX_REFUSAL_INTERVAL, Action::Retry),
+            (MAX_REFUSAL_INTERVAL, Action::FailChannel),
+        ] {
+            tokio::time::advance(interval).await;
+            assert_eq!(
+                policy.decide_action(&refusal, Origin::OwnUpdate, 1),
+                expected
+            );
         }
     }
 }

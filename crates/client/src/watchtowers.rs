@@ -108,7 +108,7 @@ impl Client {
     }
 
     /// Returns the K-th highest ledger height of the voters, which K-1 of them cannot raise.
-    pub(crate) fn get_confirmed_height(&self) -> Option<u32> {
+    pub fn get_confirmed_height(&self) -> Option<u32> {
         let statuses = self.list_statuses();
         let mut heights = Vec::from_iter(statuses.iter().filter_map(|status| status.ledger_height));
         heights.sort_unstable();

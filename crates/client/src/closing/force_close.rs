@@ -9,7 +9,7 @@ use bitcoin::Transaction;
 use futures::future::{Either, select, try_join};
 use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
-use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::spend::{Purpose, SpendRequest};
 use lnquorum_protocol::{
     CloseAuthority, CloseCertificate, CloseLimit, CloseRequest, ClosingVersion, InvalidRequest,
     LocalCommitment, Refusal, Request, Response, SigningTarget, Slot, VoterIndex,
@@ -261,16 +261,22 @@ impl Client {
             }
         }
         let subject = SigningTarget::Spend(Box::new(request.clone()));
+        let is_funding = matches!(request.purpose, Purpose::Funding(_));
         let prepare = move |client: &Self| {
             client.with_validation_context(&client.get_settings(), |validation_context| {
                 request.prepare(validation_context)
             })
         };
         let prepared = self.compute(usize::MAX, prepare).await?;
-        let signatures = list_schnorr_signatures(
-            self.sign_jobs(subject, Arc::new(prepared.jobs.clone()))
-                .await?,
-        );
+        let signing = self.sign_jobs(subject, Arc::new(prepared.jobs.clone()));
+        let signatures = list_schnorr_signatures(signing.await.map_err(|error| match error {
+            // The charge is certified, so this call has had an effect. The devices' settings differ
+            // from the client's, whose own checks refuse a repetition once it has them.
+            ClientError::Refused(Refusal::Policy(_)) if is_funding => {
+                ClientError::from_unavailable(error)
+            }
+            error => error,
+        })?);
         let signatures: Vec<_> = signatures.iter().map(|signature| signature.0).collect();
         Ok(prepared.attach_signatures(&signatures))
     }

@@ -93,7 +93,13 @@ impl Service {
                 .wait_for_progress(|progress| progress.is_wallet_known))
             .await
         });
-        matches!(synchronization.await, Ok(Ok(())))
+        matches!(synchronization.await, Ok(Ok(()))) && self.has_voters_height()
+    }
+
+    /// Tells whether the view has the height that K voters report. A lagging bitcoind reports its own
+    /// tip as the ledger's.
+    fn has_voters_height(&self) -> bool {
+        self.follower.get_height() >= self.client.get_confirmed_height()
     }
 
     /// [`Self::wait_for_outpoints`] for the funding outputs of `slots`.
@@ -110,6 +116,7 @@ impl Service {
     async fn wait_for_outpoints(&self, outpoints: &[OutPoint]) -> bool {
         let synchronization = self.follower.wait_for_outpoints(outpoints);
         (tokio::time::timeout(LEDGER_TIMEOUT, synchronization).await).is_ok()
+            && self.has_voters_height()
     }
 
     /// Returns whether the view is current for the funding `outpoint`.

@@ -248,6 +248,11 @@ impl Service {
         {
             return Ok(());
         }
+        let has_offer = (updates.iter()).any(|update| matches!(update, Update::Add { .. }));
+        if has_offer && self.client.has_close_request(slot.state.slot) {
+            let error = ClientError::Closing;
+            return Err(CallError::from_action(&error, error.get_action()));
+        }
         let dropped_htlc_ids = find_htlc_ids(channel, &dropped_tickets)?;
         if number == channel.next_remote_number
             && channel.is_awaiting_revocation()

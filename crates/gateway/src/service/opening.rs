@@ -39,12 +39,24 @@ impl Service {
                 "request_id: expected 1 to {MAX_REQUEST_ID_BYTES} bytes, got {size}"
             )));
         }
-        let reservation = Arc::clone(
-            self.reservations
-                .lock()
-                .entry(request.request_id)
-                .or_default(),
-        );
+        loop {
+            let slot = self.reserve_slot(request.request_id.clone()).await?;
+            let state = self.lock_slot(slot).await?.state;
+            if state.channel.is_none() {
+                return format_channel_keys(&state);
+            }
+            // A `SetupChannel` took effect after its call had ended.
+            self.remove_reservation(slot);
+        }
+    }
+
+    fn remove_reservation(&self, slot: Slot) {
+        (self.reservations.lock()).retain(|_, reserved| reserved.slot.get() != Some(&slot));
+    }
+
+    /// Returns the slot of `request_id`, and reserves one if it has none.
+    async fn reserve_slot(&self, request_id: Vec<u8>) -> CallResult<Slot> {
+        let reservation = Arc::clone(self.reservations.lock().entry(request_id).or_default());
         let (client, guard) = (
             self.client.clone(),
             reservation.lock.clone().lock_owned().await,
@@ -58,7 +70,7 @@ impl Service {
                 .await
                 .copied()
         });
-        format_channel_keys(&self.lock_slot(slot.await??).await?.state)
+        Ok(slot.await??)
     }
 
     pub(super) async fn build_funding(
@@ -144,9 +156,7 @@ impl Service {
                 .await?;
         }
         self.follower.watch_outpoint(outpoint);
-        self.reservations
-            .lock()
-            .retain(|_, reserved| reserved.slot.get() != Some(&request.slot));
+        self.remove_reservation(request.slot);
         slot.describe_channel().await
     }
 

@@ -3,7 +3,8 @@
 use std::io::{BufWriter, Write, stdout};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
+use clap::error::ErrorKind;
 use lnquorum_node::control::{HistoryEntry, HistoryPage, HistoryRequest, Request};
 use serde_json::Value;
 
@@ -43,10 +44,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (from_s, until_s) = (args.from.unwrap_or(0), args.until);
-    ensure!(
-        until_s.is_none_or(|until_s| from_s < until_s),
-        "--until is exclusive, and must be later than --from"
-    );
+    if until_s.is_some_and(|until_s| until_s <= from_s) {
+        let message = "--until is exclusive, and must be later than --from\n";
+        clap::Error::raw(ErrorKind::ArgumentConflict, message).exit();
+    }
     super::block_on(async {
         let control = args.node.connect().await?;
         let mut output = BufWriter::new(stdout());

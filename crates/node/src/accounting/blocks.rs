@@ -42,7 +42,7 @@ enum Owner {
     Account(AccountKind),
     /// Either party, on a commitment of this channel.
     Commitment(Slot),
-    /// Either party, on a spend of such an output, which can be an HTLC transaction.
+    /// Either party, on an HTLC transaction that spends such an output.
     SecondStage(Slot),
 }
 
@@ -214,7 +214,9 @@ impl Scanner {
                         *changes_msat.entry(account).or_default() -= output.amount_msat
                     }
                     Owner::Commitment(owner) => {
-                        (slot, next_owner) = (Some(owner), Some(Owner::SecondStage(owner)))
+                        slot = Some(owner);
+                        next_owner =
+                            is_htlc_transaction(transaction).then_some(Owner::SecondStage(owner));
                     }
                     Owner::SecondStage(owner) => slot = Some(owner),
                 }
@@ -360,7 +362,18 @@ fn has_commitment_sequence(transaction: &Transaction) -> bool {
     transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG
 }
 
-/// Lists the unspent outputs of the commitment that spends `funding_outpoint`, and of its children.
+/// Tells whether `spend` of a commitment's output has both parties' signatures. The outputs of any other
+/// spend belong to its sender alone.
+fn is_htlc_transaction(spend: &Transaction) -> bool {
+    // The script and the control block follow the signatures.
+    spend.input.iter().any(|input| {
+        input.witness.len() >= 4
+            && (input.witness.iter().take(2))
+                .all(|element| taproot::Signature::from_slice(element).is_ok())
+    })
+}
+
+/// Lists the unspent outputs of the commitment that spends `funding_outpoint`, and of its HTLC transactions.
 fn list_unspent_close_outputs(
     follower: &Follower,
     slot: Slot,
@@ -378,7 +391,9 @@ fn list_unspent_close_outputs(
                 let (outpoint, amount_msat) =
                     (OutPoint { txid, vout }, convert_to_msat(output.value));
                 if let Some(spend) = follower.get_spend(&outpoint) {
-                    transactions.insert(spend.transaction.compute_txid(), spend.transaction);
+                    if is_htlc_transaction(&spend.transaction) {
+                        transactions.insert(spend.transaction.compute_txid(), spend.transaction);
+                    }
                 } else {
                     outputs.push((outpoint, Output { owner, amount_msat }));
                 }

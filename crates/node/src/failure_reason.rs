@@ -7,7 +7,7 @@ pub(crate) const TEMPORARY_NODE_FAILURE: [u8; 2] = [0x20, 0x02];
 /// The other parts of a payment have not arrived in time.
 pub(crate) const MPP_TIMEOUT: [u8; 2] = [0x00, 0x17];
 const FEE_INSUFFICIENT: [u8; 2] = [0x10, 0x0c];
-const INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS: [u8; 2] = [0x40, 0x0f];
+pub(crate) const INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS: [u8; 2] = [0x40, 0x0f];
 
 /// The longest reason that is relayed. BOLT 4's usual packet has 292 bytes.
 const MAX_REASON_BYTES: usize = 4096;

@@ -23,6 +23,8 @@ const FEERATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// An anchor pays for confirmation, so a commitment needs only a feerate that relays.
 const COMMITMENT_TARGET_BLOCKS: u32 = 144;
 pub(crate) const FUNDING_SPENT_REASON: &str = "the funding output is spent";
+pub(crate) const REQUESTED_REASON: &str = "a force close was requested";
+pub(crate) const HTLC_DEADLINE_REASON: &str = "an HTLC has reached its deadline";
 
 /// Notifies the unconfirmed channels of each new height at once, and of other changes in batches.
 pub(crate) async fn follow_ledger(node: Arc<Node>) {
@@ -144,8 +146,8 @@ pub(crate) async fn relay_onchain_events(
         match event {
             OnChainEvent::Closing { slot, reason } => {
                 let reason = match reason {
-                    CloseReason::Requested => "a force close was requested",
-                    CloseReason::HtlcDeadline => "an HTLC has reached its deadline",
+                    CloseReason::Requested => REQUESTED_REASON,
+                    CloseReason::HtlcDeadline => HTLC_DEADLINE_REASON,
                     CloseReason::FundingSpent => FUNDING_SPENT_REASON,
                 };
                 if let Some(handle) = node.registry.find_by_slot(slot) {

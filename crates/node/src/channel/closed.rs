@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use lnquorum_channel::Side;
 use lnquorum_channel::wire::Message;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::ledger::LedgerView;
@@ -12,6 +13,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{Annotation, ChannelTask, Input, LONG_RETRY_DELAY, Offer, Outcome};
 use crate::control::ControlError;
+use crate::monitor::{HTLC_DEADLINE_REASON, REQUESTED_REASON};
+use crate::peer::Connection;
 
 /// How long to wait for a step, which a split vote can block for good.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,7 +22,13 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 impl ChannelTask {
     /// Returns only if a reorganization has returned the channel to its mutual close.
     pub(super) async fn run_closed(&mut self) {
-        self.session = None;
+        if let Some(session) = self.session.take()
+            && (!session.queue.is_empty()
+                || self.get_channel().local_versions.len() > 1
+                || self.get_channel().is_commitment_due(Side::Remote))
+        {
+            self.send_deferred_error(&session.connection);
+        }
         drop(self.node.update_gate.enter().await);
         let (client, slot) = (self.node.client.clone(), self.handle.slot);
         let mut can_step = allows_next_step(timeout(STEP_TIMEOUT, client.resume_slot(slot)).await);
@@ -106,6 +115,16 @@ impl ChannelTask {
         true
     }
 
+    /// Tells a peer that awaits our reply about a close that the resolver has begun. That peer would
+    /// otherwise time out, and disconnect with all its channels. Any other peer is not told, so that
+    /// its commitment does not compete with ours.
+    fn send_deferred_error(&self, connection: &Connection) {
+        let reason = self.handle.shared.lock().close_reason.clone();
+        if let Some(reason @ (REQUESTED_REASON | HTLC_DEADLINE_REASON)) = reason.as_deref() {
+            connection.send_error(self.handle.id, reason);
+        }
+    }
+
     fn read_closed_inputs(&mut self) {
         let reason = self
             .handle
@@ -120,6 +139,11 @@ impl ChannelTask {
                     if matches!(*message, Message::ChannelReestablish(_)) =>
                 {
                     connection.send_error(self.handle.id, &reason);
+                }
+                Input::Message(connection, message, _)
+                    if matches!(*message, Message::CommitmentSigned(_)) =>
+                {
+                    self.send_deferred_error(&connection);
                 }
                 Input::Offer(offer) => self.receive_offer(*offer),
                 Input::Shutdown(reply) => self.close_replies.push(reply),

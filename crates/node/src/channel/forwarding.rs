@@ -4,6 +4,7 @@
 //! [`Offer`] once its HTLC is irrevocable. The outgoing channel answers with an [`Outcome`], and
 //! keeps the evidence for it until the incoming channel drops the ticket.
 
+use std::collections::btree_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
@@ -20,7 +21,7 @@ use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
 use super::{ChannelTask, Input, Offer, Outcome, get_channel};
-use crate::failure_reason::build_insufficient_fee_reason;
+use crate::failure_reason::{INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS, build_insufficient_fee_reason};
 use crate::node::check_offer_expiry;
 use crate::stalled_routes::cancel_ticket;
 
@@ -170,6 +171,7 @@ impl ChannelTask {
         }
         if matches!(outcome, Outcome::Released(..)) {
             self.node.client.abandon_htlc(self.handle.slot, htlc_id);
+            self.discard_unfounded_reason(htlc_id);
         }
         match outcome {
             Outcome::Fulfilled(preimage) => drop(
@@ -186,6 +188,21 @@ impl ChannelTask {
             }
             // Only a payment has this outcome.
             Outcome::Forgotten => {}
+        }
+    }
+
+    /// An unrouted HTLC of an earlier process can be a forward whose instruction is lost. The payee's
+    /// permanent failure would stop its sender from trying another route.
+    fn discard_unfounded_reason(&self, htlc_id: u64) {
+        if htlc_id < self.first_received_htlc_id
+            && (self.routes.get(&htlc_id)).is_some_and(|entry| entry.route.is_none())
+            && let Entry::Occupied(reason) =
+                self.handle.shared.lock().failure_reasons.entry(htlc_id)
+            && reason
+                .get()
+                .starts_with(&INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS)
+        {
+            reason.remove();
         }
     }
 

@@ -15,7 +15,7 @@ use lnquorum_protocol::{
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::queues::{Offer, Outcome};
 use crate::control::closing::find_viable_close;
@@ -32,6 +32,8 @@ const MAX_MAILBOX_LENGTH: usize = 4096;
 const MAX_ROUTED_TICKET_COUNT: usize = 3 * MAX_HTLC_COUNT;
 /// How long an HTLC may wait to be offered, and a peer may be offline before forwards to it fail.
 pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the warning about a delayed force close waits for the ledger view.
+const FUNDING_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a deferred force close checks whether it is due.
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long after a start a listing waits for the ledger's verdict on a channel.
@@ -356,10 +358,19 @@ impl ChannelHandle {
         tokio::spawn(async move {
             if handle.wait_until_funded(&node).await
                 && let Err(error) = node.onchain.force_close(handle.slot).await
+                && !handle.look_up_funding_spend(&node).await
             {
                 tracing::warn!(handle.slot, %error, "the force close is delayed");
             }
         });
+    }
+
+    /// Tells whether a block spends the funding output. After a start, the view may not know that yet.
+    async fn look_up_funding_spend(&self, node: &Node) -> bool {
+        let outpoints = [self.setup.context.parameters().funding_outpoint];
+        let look_up = node.follower.wait_for_outpoints(&outpoints);
+        drop(timeout(FUNDING_LOOK_UP_TIMEOUT, look_up).await);
+        node.follower.is_known_spent(&outpoints[0])
     }
 
     /// A funder that never got `funding_signed` forgets the channel, and leaves nothing to close.

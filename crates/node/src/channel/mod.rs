@@ -94,6 +94,8 @@ pub(crate) struct ChannelTask {
     error_policy: ErrorPolicy,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
+    /// The id of the first incoming HTLC that this process has received itself.
+    first_received_htlc_id: u64,
     /// Whether the history is known to have the channel's first entry.
     has_account: bool,
 }
@@ -167,6 +169,7 @@ impl ChannelTask {
             is_warmed: false,
             error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
+            first_received_htlc_id: 0,
             has_account: false,
         })
     }
@@ -293,6 +296,7 @@ impl ChannelTask {
         let resumed = self.node.client.resume_slot(self.handle.slot).await?;
         if self.is_unrebuilt {
             self.handle.shared.lock().first_own_sequence = resumed.state.sequence + 1;
+            self.first_received_htlc_id = get_channel(&resumed.state).next_remote_htlc_id;
         }
         self.set_state(resumed.state);
         self.report_stored_outcomes();

@@ -1,0 +1,33 @@
+"""A forward whose routing packet is lost with the node's disk must not fail as a payment to an unknown invoice.
+
+That code is permanent, so the payer tries no other route. In the control the node keeps its disk.
+"""
+
+import struct
+
+from node_harness import run_scenario
+from peer import build_addition
+from wire_channel import COMMITMENT_SIGNED, UPDATE_FAIL
+from wire_setup import open_ready_channel
+
+TEMPORARY_NODE_FAILURE, INCORRECT_PAYMENT_DETAILS = "2002", "400f"
+
+
+def check_failure_code(cluster, is_control):
+    channel, expiry = open_ready_channel(cluster), cluster.get_height() + 200
+    unknown_next_hop = b"\x80" + bytes(32) + struct.pack(">QI", 5_000_000, expiry)
+    channel.send_update(build_addition(5_000_000, expiry + 100), next_hop=unknown_next_hop)
+    channel.send_commitment()
+    channel.expect_message(COMMITMENT_SIGNED)
+    (cluster.restart_node if is_control else cluster.restart_node_without_data)()
+    channel.reestablish_channel()
+    channel.send_revocation()
+    codes = [channel.receive_update(UPDATE_FAIL)[42:44].hex()]
+    channel.send_update(build_addition(5_000_000, expiry))
+    channel.commit_updates()
+    codes.append(channel.receive_update(UPDATE_FAIL)[42:44].hex())
+    expected = [TEMPORARY_NODE_FAILURE, INCORRECT_PAYMENT_DETAILS]
+    return None if codes == expected else f"expected {expected} for the forward and a later payment, got {codes}"
+
+
+run_scenario(check_failure_code)

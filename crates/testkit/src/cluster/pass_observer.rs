@@ -12,6 +12,9 @@ use crate::script::{TlsLinks, VoterLinks};
 
 /// The first new pass, and the read of the records for the second, may precede the observer.
 const SETTLED_PASS_COUNT: usize = 3;
+/// Half of the poll interval. A pass that follows sooner was caused by a change of the ledger view,
+/// such as one finished look-up after a start, and other look-ups may be pending.
+const MIN_PASS_INTERVAL_MS: u64 = 500;
 /// A channel that fails in this many passes counts as failing for good.
 const FAILING_PASS_COUNT: usize = 8;
 const PASS_TIMEOUT: Duration = Duration::from_secs(300);
@@ -30,9 +33,13 @@ impl PassObserver {
     /// Polls the voters, and tells whether the watchtower has acted on the ledger at `height` and on
     /// all that preceded the observer. Fails if it reports no such pass.
     pub fn is_settled(&mut self, height: u32) -> Result<bool, ClusterError> {
+        let min_interval_ms = match self.pass_count {
+            0 => 1,
+            _ => MIN_PASS_INTERVAL_MS,
+        };
         let is_new = |pass: &WatchtowerPass| pass.height == height;
         match self.read_last_pass().filter(is_new) {
-            Some(pass) if pass.completed_at_ms > self.last_pass_ms => {
+            Some(pass) if pass.completed_at_ms >= self.last_pass_ms + min_interval_ms => {
                 self.last_pass_ms = pass.completed_at_ms;
                 self.deadline = Instant::now() + PASS_TIMEOUT;
                 self.pass_count += 1;

@@ -1,6 +1,6 @@
 """`recover sweep` must pay for a close from the outputs that the devices report, while `scantxoutset` fails.
 
-With --control the scan works.
+The blocks with those outputs are pruned, so no search of blocks finds them. With --control the ledger has no fault.
 """
 
 from operator_harness import approve_plan, freeze_devices
@@ -11,16 +11,17 @@ DEVICE_INDEXES = (0, 1, 2)
 
 def check_close(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
+    cluster.mine_blocks(20)
+    prune_height = cluster.get_height() - 10
     cluster.start_all()
     peers = Peers(cluster, 1)
     (channel,) = peers.open_channels([0])
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
-    # The follower of the recovery must not find the outputs in recent blocks.
-    cluster.mine_blocks(300)
     if not is_control:
         error = {"code": -8, "message": "Scan already in progress"}
-        cluster.call_ledger("simsetbehavior", {"errors": {"scantxoutset": error}})
+        behavior = {"errors": {"scantxoutset": error}, "prune_height": prune_height}
+        cluster.call_ledger("simsetbehavior", behavior)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")

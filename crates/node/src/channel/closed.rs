@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Annotation, ChannelTask, Input, LONG_RETRY_DELAY, Offer, Outcome};
 use crate::control::ControlError;
-use crate::monitor::{HTLC_DEADLINE_REASON, REQUESTED_REASON};
+use crate::monitor::{FUNDING_SPENT_REASON, HTLC_DEADLINE_REASON, REQUESTED_REASON};
 use crate::peer::Connection;
 
 /// How long to wait for a step, which a split vote can block for good.
@@ -138,7 +138,13 @@ impl ChannelTask {
                 Input::Message(connection, message, _)
                     if matches!(*message, Message::ChannelReestablish(_)) =>
                 {
-                    connection.send_error(self.handle.id, &reason);
+                    // The peer would broadcast its commitment, which can replace a reorganized mutual close.
+                    let is_reversible = reason == FUNDING_SPENT_REASON
+                        && self.get_channel().phase == Phase::Shutdown
+                        && self.close_evidence.is_none();
+                    if !is_reversible {
+                        connection.send_error(self.handle.id, &reason);
+                    }
                 }
                 Input::Message(connection, message, _)
                     if matches!(*message, Message::CommitmentSigned(_)) =>

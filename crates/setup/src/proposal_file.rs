@@ -22,7 +22,7 @@ use crate::{Name, SetupError};
 pub const MAX_PROPOSAL_LIFETIME_S: u64 = 7 * 24 * 3600;
 
 const MAX_ROLE_KEY_COUNT: usize = 32;
-/// The part of [`MAX_AMENDMENTS_BYTES`] that only amendments which revoke a key or resume can use.
+/// The part of [`MAX_AMENDMENTS_BYTES`] that only the response to an incident can use.
 const RESERVED_AMENDMENT_BYTES: usize = 1 << 20;
 /// An upper bound on the encoding of an approval's votes.
 const MAX_VOTES_BYTES: usize = 8 << 10;
@@ -167,10 +167,14 @@ impl ProposalFile {
         let revokes_key = base.node_key != settings.node_key
             || (base.watchtower_keys.iter()).any(|key| !settings.watchtower_keys.contains(key))
             || (base.operator_keys.iter()).any(|key| !settings.operator_keys.contains(key));
-        let (name, reserved_bytes) = match revokes_key || (base.suspended && !settings.suspended) {
+        let is_incident_response = revokes_key
+            || base.watchtower_keys != settings.watchtower_keys
+            || (base.suspended || settings.suspended)
+                && base.operator_keys == settings.operator_keys;
+        let (name, reserved_bytes) = match is_incident_response {
             true => ("list of all amendments", 0),
             false => (
-                "list of all amendments, with one that neither revokes a key nor resumes,",
+                "list of all amendments, with one that adds an operator, or that changes limits or addresses without a suspension,",
                 RESERVED_AMENDMENT_BYTES,
             ),
         };

@@ -379,11 +379,11 @@ fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
             act: Act::Amend(settings),
         })
     };
-    let is_approved = |used_bytes: usize, edit: &dyn Fn(&mut Settings)| {
+    let is_approved_after = |used_bytes: usize, suspended: bool, edit: &dyn Fn(&mut Settings)| {
         let padding = vec![base.node_key; used_bytes / count_encoded_bytes(&base.node_key)];
         let mut amendments = [
             build_approval(1, &|settings| settings.operator_keys = padding.clone()),
-            build_approval(2, &|_| {}),
+            build_approval(2, &|settings| settings.suspended = suspended),
         ];
         for (device, console) in (0..).zip(&consoles) {
             for amendment in &mut amendments {
@@ -393,7 +393,10 @@ fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
         let file = ProposalFile {
             cluster_id: *cluster.id(),
             amendments: amendments.map(Arc::new).into(),
-            approval: build_approval(3, edit),
+            approval: build_approval(3, &|settings| {
+                settings.suspended = suspended;
+                edit(settings);
+            }),
         };
         let result = consoles[0].check_proposal(&file, now_s);
         let proposed = ProposalFile::new(cluster, file.approval.proposal, file.amendments);
@@ -403,6 +406,8 @@ fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
         };
         result.inspect_err(check_error).is_ok()
     };
+    let is_approved =
+        |used_bytes, edit: &dyn Fn(&mut Settings)| is_approved_after(used_bytes, true, edit);
     let other_hosts = Hosts::set_up();
     let other_console = Console::open(&other_hosts.get_path("device0")).unwrap();
     let new_key = other_console.cluster().manifest().settings.node_key;
@@ -418,4 +423,14 @@ fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
         ];
         assert_eq!(actual, expected, "after {used_bytes} bytes");
     }
+    let lower_limit = |settings: &mut Settings| settings.limits.daily_fee_limit_sat -= 1;
+    let actual = [
+        is_approved_after(3 << 20, false, &|settings| settings.suspended = true),
+        is_approved_after(3 << 20, false, &|settings| {
+            settings.watchtower_keys.push(new_key)
+        }),
+        is_approved_after(3 << 20, true, &lower_limit),
+        is_approved_after(3 << 20, false, &lower_limit),
+    ];
+    assert_eq!(actual, [true, true, true, false]);
 }

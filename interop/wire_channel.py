@@ -149,10 +149,12 @@ class WireChannel:
         self.peer.funding_txid, self.peer.funding_index = txid, index
         self.channel_id = (int.from_bytes(txid) ^ index).to_bytes(32)
 
-    def request_channel(self, push_msat: int = 0, feerate_per_kw: int | None = None, **config: int) -> None:
+    def request_channel(
+        self, push_msat: int = 0, feerate_per_kw: int | None = None, funding_sat: int = 1_000_000, **config: int
+    ) -> None:
         if feerate_per_kw is None:
             feerate_per_kw = self.cluster.get_initial_feerate()
-        self.peer = Peer(PEER, 1_000_000, push_msat, feerate_per_kw, config)
+        self.peer = Peer(PEER, funding_sat, push_msat, feerate_per_kw, config)
         chain_hash = bytes.fromhex(self.cluster.call_ledger("getblockhash", 0))[::-1]
         amounts = struct.pack(">QQ", self.peer.funding_sat, push_msat)
         self.send_message(OPEN_CHANNEL, chain_hash, self.channel_id, amounts, self.encode_terms(feerate_per_kw, b"\0"))

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::WalletInput;
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::OnChainError;
+use crate::mempool::find_spenders;
 use crate::preemption::HolderCache;
 
 /// The most wallet inputs that selection gives one transaction.
@@ -171,6 +172,20 @@ impl Coins {
             })
         });
         inputs.collect()
+    }
+
+    /// Lists the confirmed outputs of this account that the mempool's `txid` spends, without `getrawtransaction`.
+    pub async fn list_outputs_spent_by(&self, txid: Txid) -> Vec<WalletInput> {
+        let outputs = self.list_outputs();
+        let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
+        let spenders = find_spenders(self.follower.get_rpc(), &outpoints).await;
+        (outputs.into_iter().zip(spenders))
+            .filter(|(_, spender)| *spender == Some(txid))
+            .map(|((outpoint, value), _)| WalletInput {
+                outpoint,
+                value_sat: value.to_sat(),
+            })
+            .collect()
     }
 
     /// Takes the outputs that the mempool spends out of the pool, and returns to it those whose

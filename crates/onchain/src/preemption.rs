@@ -111,7 +111,9 @@ impl Broadcaster<'_> {
     /// Returns `None` for a transaction that may be a funding or its child, whose txid must not change.
     pub async fn read_holder(&self, account: Account, txid: Txid) -> Option<InputHolder> {
         let coins = self.wallet.get_coins(account);
-        let transaction = find_transaction(self.rpc, txid).await?;
+        let Some(transaction) = find_transaction(self.rpc, txid).await else {
+            return self.read_unknown_holder(account, txid).await;
+        };
         let inputs = coins.list_inputs_of(&transaction);
         let mut priority = self.find_claim_priority(&transaction).await;
         // Only a claim has a first input that is no output of the account.
@@ -157,6 +159,30 @@ impl Broadcaster<'_> {
             is_claim,
             priority,
             change: change.filter(|_| transaction.version == Version::TWO),
+        })
+    }
+
+    /// Describes a holder that `getrawtransaction` does not return as a claim of unknown priority.
+    /// Returns `None` for the wallet, whose holder could be a funding.
+    async fn read_unknown_holder(&self, account: Account, txid: Txid) -> Option<InputHolder> {
+        if account == Account::Wallet {
+            return None;
+        }
+        let entry = find_entry(self.rpc, Some(txid)).await?;
+        let coins = self.wallet.get_coins(account);
+        Some(InputHolder {
+            txid,
+            entry,
+            paid: FeeAttempt {
+                feerate: entry.compute_feerate(),
+                height: entry.height,
+            },
+            inputs: coins.list_outputs_spent_by(txid).await,
+            is_claim: true,
+            priority: None,
+            change: None,
+            child_txid: None,
+            is_split: false,
         })
     }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{Seal, SealError, Slot, StoredRecord, Voter};
+use lnquorum_protocol::{Seal, SealError, Slot, SlotStage, StoredRecord, Voter};
 use lnquorum_setup::rotation::{
     DRAIN_FILE, Handover, PauseRequest, abort_rotation, confirm_installation,
     find_decided_manifest, install_rotation,
@@ -156,9 +156,9 @@ impl StoppedVoter {
             .any(|name| self.exchange_directory.join(name).exists())
         {
             let store = self.lock_store()?;
-            progress = handover.advance(|directory| {
+            progress = handover.advance(|directory, published| {
                 let voter = self.old_voter.insert(load_voter(directory, &store)?);
-                build_seal(voter, &store).map(|seal| (seal, voter.export_records()))
+                build_seal(voter, &store, published).map(|seal| (seal, voter.export_records()))
             })?;
         }
         self.handover = Some(handover);
@@ -209,14 +209,24 @@ pub(crate) fn save_unfunded_slots(store: &Store, slots: &[Slot]) -> Result<(), V
 }
 
 /// Refuses a history with gaps. The node's drain checks that too, but the node may be hostile.
-fn build_seal(voter: &Voter, store: &Store) -> Result<Seal, VoterError> {
+///
+/// The unfunded slots of a `published` seal apply again, because a crash or a stale ledger view loses the stored ones.
+fn build_seal(voter: &Voter, store: &Store, published: Option<Seal>) -> Result<Seal, VoterError> {
     let convert_error = |error: SealError| SetupError::Rotation(error.to_string());
     let mut seal = (voter.build_seal(&store.list_deleted_histories())).map_err(convert_error)?;
-    store.scan(UNFUNDED_SLOTS_TABLE, |_, value| {
-        let slots = Vec::from_iter(value.as_chunks().0.iter().copied().map(Slot::from_le_bytes));
-        voter.mark_unfunded_slots(&mut seal, &slots);
-        Ok::<_, VoterError>(())
-    })?;
+    let mut unfunded_slots = Vec::new();
+    match published {
+        Some(published) => {
+            unfunded_slots.extend(published.slots.into_iter().filter_map(|(slot, seal)| {
+                matches!(seal.stage, SlotStage::Unfunded(_)).then_some(slot)
+            }))
+        }
+        None => store.scan(UNFUNDED_SLOTS_TABLE, |_, value| {
+            unfunded_slots.extend(value.as_chunks().0.iter().copied().map(Slot::from_le_bytes));
+            Ok::<_, VoterError>(())
+        })?,
+    }
+    voter.mark_unfunded_slots(&mut seal, &unfunded_slots);
     // As at a start, the heads of the loaded states reveal the gaps.
     store.commit(build_batch(voter.take_writes()))?;
     store.flush_history()?;

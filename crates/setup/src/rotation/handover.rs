@@ -205,11 +205,12 @@ impl Handover {
     }
 
     /// Takes every step that the files in the exchange directory allow. The caller keeps the voter's
-    /// store locked from the first call on. `build_seal` reads that store with the old keys; it is
-    /// not called on a replacement, or once the voter has a seal.
+    /// store locked from the first call on. `build_seal` reads that store with the old keys, and
+    /// gets the seal that this voter has published for the drain, if any. It is not called on a
+    /// replacement, or once the voter has a seal.
     pub fn advance<E: From<SetupError>>(
         &mut self,
-        build_seal: impl FnOnce(&VoterDirectory) -> Result<(Seal, InheritedRecords), E>,
+        build_seal: impl FnOnce(&VoterDirectory, Option<Seal>) -> Result<(Seal, InheritedRecords), E>,
     ) -> Result<Progress, E> {
         // Another command can have ended the rotation before the store was locked.
         (load_active_plan(&self.directory)?.manifest.roster)
@@ -219,13 +220,14 @@ impl Handover {
             self.own_seal = match is_present(&seal_path)? {
                 true => Record::read(&seal_path)?,
                 false => {
-                    let (mut seal, records) = match build_seal(old_keys) {
-                        Ok(result) => result,
-                        Err(error) => {
-                            self.publish_refusal()?;
-                            return Err(error);
-                        }
-                    };
+                    let (mut seal, records) =
+                        match build_seal(old_keys, self.find_published_seal()?) {
+                            Ok(result) => result,
+                            Err(error) => {
+                                self.publish_refusal()?;
+                                return Err(error);
+                            }
+                        };
                     self.own_records = Some(records);
                     seal.epoch = self.find_signed_epoch()?.or(seal.epoch);
                     Some(self.sign_seal(old_keys, seal))
@@ -245,6 +247,20 @@ impl Handover {
         }
         manifest.save(&get_rotation_path(&self.directory, MANIFEST_FILE))?;
         Ok(Progress::Complete(Box::new(manifest)))
+    }
+
+    /// Returns the seal that an earlier command of this voter has published for the current drain.
+    fn find_published_seal(&self) -> Result<Option<Seal>, SetupError> {
+        let drain_path = self.exchange_directory.join(DRAIN_FILE);
+        if !is_present(&drain_path)? {
+            return Ok(None);
+        }
+        let authors = VoterSet::from_iter([self.plan.voter]);
+        match self.collect_messages::<OldSeal>(Epoch::read(&drain_path)?, authors) {
+            Ok(mut seals) => Ok(seals.pop().map(|own| own.seal)),
+            Err(Interruption::MissingFiles(_)) => Ok(None),
+            Err(Interruption::Error(error)) => Err(error),
+        }
     }
 
     /// Returns the epoch of the drain, if this voter has published a seal for it and one that continues has

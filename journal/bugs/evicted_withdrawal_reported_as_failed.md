@@ -9,6 +9,6 @@
 **Fix.** Only a conflict at `confirmation_depth` is final. Any other refusal gives exit status 3, or UNAVAILABLE, with its cause. A record of signed withdrawals on the devices was rejected
 by reasoning: K-1 liars and one silent device could hide it.
 
-**Cost.** A refused first run exited with 3 too, until [the devices were asked](refused_withdrawal_stays_pending.md).
+**Cost.** A refused first run exits with 3 too. [An attempt to avoid that](refused_withdrawal_stays_pending.md) paid twice.
 
 **Test.** The case `operator/evicted_withdrawal_reported_as_failed`.

@@ -1,20 +1,22 @@
-# Every refused withdrawal exited with 3
+# A refused withdrawal exited with 1, and was paid later
 
-**Found by** a model-run reading of the tests that [an earlier fix](evicted_withdrawal_reported_as_failed.md) had changed.
+**Found by** a model-run test of withdrawals. It is a regression of an attempt to make a refused first run exit with 1.
 
-**Symptom.** A first run that the devices or the mempool refused was "accepted, pending". So was a `pay` that reached no node, and `channel close` waited for a paused node without a limit.
+**Symptom.** `wallet withdraw` said "nothing of this withdrawal was broadcast", and the withdrawal then confirmed: through an interrupted run that signed later, after a lost reply of bitcoind,
+or after the devices had restarted with clocks that were behind. An operator who proposed the amount again paid twice.
 
-**Cause.** No process knew whether an earlier run, possibly on another host, had broadcast a transaction.
+**Cause.** The run took the denial of a signature by all N devices as proof of a final failure. A denial covers only the past, and a valid approval can always still be signed.
 
-**Fix.** Before it signs, a run asks all N devices whether they have signed the withdrawal. Each signature has an honest signer, so N denials prove that none exists, and a refusal then exits with 1.
-A device remembers only what it has signed since its start. The withdrawal therefore has the time of its proposal: no device signs it earlier, and none denies it if it has started since.
-So a wiped disk, an upgrade and a rotation need no rule. A mark in the node's directory or in the proposal file was rejected by reasoning, because another host can have a copy.
+**Fix.** The request, the devices' record and the proposal's time are deleted. A refusal exits with 3, or UNAVAILABLE, and prints its cause and the only final failure: a conflict for each unpaid part at `confirmation_depth`.
+The gateway's `Withdraw` gave FAILED_PRECONDITION for an expired approval, whose evicted transaction can confirm too; it now gives UNAVAILABLE.
+The attempt's other parts remain: a command that reaches no node says that it sent nothing, and `channel close` has a timeout for a paused node.
 
-The first version also checked that time in the coordinator, whose estimate of the voters' clocks can be a second behind. It refused a fresh proposal now and then.
+**Wrong tests.** Two tests expected 1, after a rejection by the mempool and for an address outside the allowlist. Each then paid that same approval, which exit status 1 rules out.
+They now expect 3, the cause, the final condition and unchanged balances. Two tests of the denial and of the proposal's time are deleted with them.
+The coordinator's check of that time had also refused fresh proposals under load.
 
-A command that reaches no node now says that it sent nothing.
+**Cost.** A refused first run exits with 3.
 
-**Cost.** One request to each device for a withdrawal that the ledger lacks, and up to 2 s if one is silent. With a device down or restarted the status stays 3. A proposal from a clock that is ahead waits for the devices' clocks.
-
-**Tests.** `withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction`, `devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist`,
-`refusal_is_pending_unless_every_device_denies_an_earlier_signature` and `command_that_reaches_no_node_says_that_it_sent_nothing`.
+**Tests.** The cases `operator/stalled_run_pays_refused_withdrawal`, `operator/lost_reply_reports_withdrawal_as_unsent` and `operator/clock_behind_denies_signature`;
+`refusal_is_pending_until_a_conflict_is_final`, `rejected_withdrawal_is_pending_and_a_repetition_pays_it`, `devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist`
+and `command_that_reaches_no_node_says_that_it_sent_nothing`.

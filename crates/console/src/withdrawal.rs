@@ -8,7 +8,6 @@ use lnquorum_protocol::spend::{
     Account, MAX_SPEND_INPUT_COUNT, WALLET_INPUT_WEIGHT, WalletInput, compute_wallet_spend_weight,
 };
 use lnquorum_protocol::{Cluster, MAX_WITHDRAWAL_INPUT_COUNT, Withdrawal, WithdrawalPart};
-use lnquorum_setup::get_unix_time_s;
 
 use crate::AdminError;
 
@@ -107,7 +106,6 @@ impl WithdrawalOrder {
         Ok(Withdrawal {
             script_pubkey: self.script_pubkey.clone(),
             lock_time: rand::random_range(Withdrawal::LOCK_TIMES),
-            proposed_at_s: get_unix_time_s(),
             parts,
         })
     }

@@ -115,14 +115,11 @@ impl From<WithdrawalError> for CallError {
             | WithdrawalError::Incomplete { .. }
             | WithdrawalError::PendingConflict(_)
             | WithdrawalError::PendingTransfer(_)
+            | WithdrawalError::Expired
             | WithdrawalError::Unknown(_)
             | WithdrawalError::ReservedByFunding(_)
             | WithdrawalError::Reserved => Code::Unavailable,
-            WithdrawalError::Unsent(ref cause) if cause.is_unavailable() => Code::Unavailable,
-            WithdrawalError::Unsent(_)
-            | WithdrawalError::ExpiredUnsigned
-            | WithdrawalError::Expired
-            | WithdrawalError::Conflict { .. } => Code::FailedPrecondition,
+            WithdrawalError::Conflict { .. } => Code::FailedPrecondition,
         };
         Self(Status::new(code, error.to_string())).with_rule(error.find_rule())
     }

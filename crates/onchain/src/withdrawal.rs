@@ -12,6 +12,9 @@ use crate::fees::FeeTarget;
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
+/// The condition of [`WithdrawalError::Conflict`], which is the only final failure.
+const FINALITY_CONDITION: &str = "it has failed permanently only once other transactions at `confirmation_depth` spend an input of each unpaid part, so do not propose the amount again before a repetition reports that";
+
 /// Why a withdrawal is not completely in the mempool.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WithdrawalError {
@@ -38,17 +41,9 @@ pub enum WithdrawalError {
     PendingConflict(OutPoint),
     /// The ledger lacks a transaction that the devices no longer sign. An earlier call may have broadcast it.
     #[error(
-        "the approval has expired and the ledger lacks a transaction of it, but one that was broadcast earlier can still confirm; use `approval propose renewal FILE`, which pays nothing twice"
+        "the approval has expired and the ledger lacks a transaction of it, but one that was broadcast earlier can still confirm; use `approval propose renewal FILE`, which pays nothing twice; {FINALITY_CONDITION}"
     )]
     Expired,
-    /// The approval expired before any device signed a transaction of it.
-    #[error(
-        "the approval has expired, and nothing of it was signed; use `approval propose renewal FILE`"
-    )]
-    ExpiredUnsigned,
-    /// This call broadcast no transaction, and no earlier one had any signed.
-    #[error("{0}; nothing of this withdrawal was broadcast")]
-    Unsent(OnChainError),
     /// The mempool has a transfer from the fee reserve, whose payout needs its confirmation.
     #[error(
         "transaction {0} moves the amount from the fee reserve to the wallet; once it confirms, repeat the command to pay the recipient"
@@ -67,10 +62,10 @@ pub enum WithdrawalError {
         "a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
     )]
     Reserved,
-    /// This call broadcast no transaction. An earlier one may have, and a miner can keep what the
-    /// mempool has evicted.
+    /// The devices or the ledger refused this call. That is not final: any other call can use the
+    /// approval until it expires, and a miner can keep what the mempool has evicted.
     #[error(
-        "{0}; a transaction that an earlier run broadcast can still confirm, so repeat the command or use `approval propose renewal FILE`, which pay nothing twice"
+        "{0}; the approval is still valid, and a transaction of any run can still confirm; repeat the command, which pays nothing twice; {FINALITY_CONDITION}"
     )]
     Failed(OnChainError),
     /// The ledger has some transactions, or may have accepted one without answering.
@@ -100,7 +95,7 @@ impl WithdrawalError {
     /// Returns the policy rule that refused a transaction, if one did.
     pub fn find_rule(&self) -> Option<Rule> {
         match self {
-            Self::Failed(error) | Self::Unsent(error) => error.find_rule(),
+            Self::Failed(error) => error.find_rule(),
             Self::Incomplete { cause, .. } => cause.find_rule(),
             _ => None,
         }
@@ -192,12 +187,6 @@ impl Wallet {
         {
             check_conflicts(&statuses, transferred_sat, confirmation_depth)?;
         }
-        let is_untouched = |statuses: &[PartStatus]| {
-            transfer_fees_sat.is_empty()
-                && (statuses.iter()).all(|status| *status == PartStatus::Unspent)
-        };
-        let is_first_attempt =
-            is_untouched(&statuses) && self.backend.is_withdrawal_unsigned(withdrawal).await;
         let mut has_effect = false;
         let result = if now_s < approval.proposal.expires_at_s {
             (self.advance_parts(
@@ -208,8 +197,6 @@ impl Wallet {
                 &mut has_effect,
             ))
             .await
-        } else if is_first_attempt {
-            return Err(WithdrawalError::ExpiredUnsigned);
         } else if statuses.contains(&PartStatus::Unspent) {
             return Err(WithdrawalError::Expired);
         } else {
@@ -238,9 +225,6 @@ impl Wallet {
                 part_count: statuses.len(),
                 cause: Box::new(cause),
             }),
-            Err(WithdrawalError::Failed(cause)) if is_first_attempt && is_untouched(&statuses) => {
-                Err(WithdrawalError::Unsent(cause))
-            }
             Err(cause) => Err(cause),
         }
     }

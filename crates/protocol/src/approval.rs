@@ -76,20 +76,18 @@ pub struct Withdrawal {
     /// The `nLockTime` of its transactions, which tells them from those of an equal withdrawal. It is
     /// a random one of [`Self::LOCK_TIMES`], or 0 in an approval from before format 5.
     pub lock_time: u32,
-    /// The Unix time of its first proposal, before which no device signs it. It is 0 if `lock_time` is.
-    pub proposed_at_s: u64,
     /// One part for each transaction.
     pub parts: Vec<WithdrawalPart>,
 }
 
-/// Precedes a nonzero `lock_time` and `proposed_at_s`, where earlier formats have the number of parts.
+/// Precedes a nonzero `lock_time`, where earlier formats have the number of parts.
 const LOCK_TIME_MARKER: u32 = u32::MAX;
 
 impl BorshSerialize for Withdrawal {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         borsh_adapter::serialize(&self.script_pubkey, writer)?;
         if self.lock_time != 0 {
-            (LOCK_TIME_MARKER, self.lock_time, self.proposed_at_s).serialize(writer)?;
+            (LOCK_TIME_MARKER, self.lock_time).serialize(writer)?;
         }
         self.parts.serialize(writer)
     }
@@ -98,19 +96,17 @@ impl BorshSerialize for Withdrawal {
 impl BorshDeserialize for Withdrawal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let script_pubkey = borsh_adapter::deserialize(reader)?;
-        let (lock_time, proposed_at_s, part_count) = match u32::deserialize_reader(reader)? {
+        let (lock_time, part_count) = match u32::deserialize_reader(reader)? {
             LOCK_TIME_MARKER => (
                 NonZeroU32::deserialize_reader(reader)?.get(),
-                u64::deserialize_reader(reader)?,
                 u32::deserialize_reader(reader)?,
             ),
-            part_count => (0, 0, part_count),
+            part_count => (0, part_count),
         };
         let parts = (0..part_count).map(|_| WithdrawalPart::deserialize_reader(reader));
         Ok(Self {
             script_pubkey,
             lock_time,
-            proposed_at_s,
             parts: parts.collect::<Result<_, _>>()?,
         })
     }

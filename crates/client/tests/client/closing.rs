@@ -186,7 +186,6 @@ async fn wallet_spend_needs_only_k_devices() {
     }];
     let withdrawal = Withdrawal {
         lock_time: Withdrawal::LOCK_TIMES.start,
-        proposed_at_s: 0,
         script_pubkey: channel
             .get_state()
             .get_channel()

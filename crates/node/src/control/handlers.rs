@@ -244,13 +244,9 @@ impl From<WithdrawalError> for ControlError {
             | WithdrawalError::Unknown(_)
             | WithdrawalError::ReservedByFunding(_)
             | WithdrawalError::Reserved => Self::Pending(error.to_string()),
-            WithdrawalError::Unsent(ref cause) if cause.is_unavailable() => {
-                Self::Unavailable(error.to_string())
+            WithdrawalError::WrongAct | WithdrawalError::Conflict { .. } => {
+                Self::Refused(error.to_string())
             }
-            WithdrawalError::WrongAct
-            | WithdrawalError::Unsent(_)
-            | WithdrawalError::ExpiredUnsigned
-            | WithdrawalError::Conflict { .. } => Self::Refused(error.to_string()),
         }
     }
 }

@@ -108,9 +108,6 @@ impl Voter {
                     Ok::<_, Refusal>(prepared)
                 })?;
                 let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
-                self.signed_withdrawals
-                    .lock()
-                    .record_spend(&request.purpose, context.now_s)?;
                 self.sign_jobs(&prepared.jobs, plan, nonces)
             }
         }?;

@@ -1,15 +1,15 @@
 //! Withdrawals from more outputs than one transaction takes.
 
 use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
+use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Cluster};
-use lnquorum_setup::{CoordinatorDirectory, ProposalFile, approve_locally, get_unix_time_s};
+use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
 use crate::admin::{amend_settings, approve_act};
-use crate::node::fixture::{Fixture, wait_until};
+use crate::node::fixture::Fixture;
 
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
 const OUTPUT_SAT: u64 = 5_000;
@@ -26,24 +26,6 @@ impl Wallet {
         let directory = CoordinatorDirectory::load(fixture.cluster.directory()).unwrap();
         let cluster = Cluster::new(directory.manifest).unwrap();
         Self { fixture, cluster }
-    }
-
-    /// Waits until all voters have started, and that second has ended. The devices then know whether
-    /// they have signed any later proposal.
-    async fn wait_for_started_voters(&self) {
-        wait_until("seven ready voters", async || {
-            let health = self.fixture.control.get_info().await.ok()?.health;
-            let mut voters = health["voters"].as_array()?.iter();
-            voters
-                .all(|voter| voter["state"] == "ready" || voter["state"] == "slow")
-                .then_some(())
-        })
-        .await;
-        let started_at_s = get_unix_time_s();
-        wait_until("the next second", async || {
-            (get_unix_time_s() > started_at_s).then_some(())
-        })
-        .await;
     }
 
     async fn reject_broadcasts(&self, code: i64) {
@@ -71,6 +53,14 @@ impl Wallet {
     async fn run_withdrawal(&self, file: &str) -> Outcome {
         let arguments = format!("wallet withdraw --dir node --approval {file}");
         run_command(self.fixture.cluster.directory(), &arguments).await
+    }
+
+    /// Asserts that the withdrawal in `file` is pending, and prints `cause` and when it is final.
+    async fn assert_refusal(&self, file: &str, cause: &str) {
+        (self.run_withdrawal(file).await)
+            .assert_status(PENDING_STATUS, cause)
+            .assert_status(PENDING_STATUS, "can still confirm")
+            .assert_status(PENDING_STATUS, "at `confirmation_depth` spend an input");
     }
 
     /// Confirms the transactions that `outcome` lists, and returns the total of their fees.
@@ -218,16 +208,19 @@ async fn broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction() {
+async fn rejected_withdrawal_is_pending_and_a_repetition_pays_it() {
     let wallet = Wallet::start().await;
-    wallet.wait_for_started_voters().await;
     (wallet.deposit_outputs(Account::FeeReserve, 2, 50_000)).await;
     wallet.approve_withdrawal("reserve", "--fee-reserve --amount-sat 70000");
     let ledger = &wallet.fixture.ledger;
-    for (code, status) in [(-26, 1), (-32603, PENDING_STATUS), (-26, PENDING_STATUS)] {
-        wallet.reject_broadcasts(code).await;
-        (wallet.run_withdrawal("reserve").await).assert_status(status, "injected");
-    }
+    wallet.reject_broadcasts(-26).await;
+    wallet.assert_refusal("reserve", "injected").await;
+    wallet.reject_broadcasts(-32603).await;
+    (wallet.run_withdrawal("reserve").await).assert_status(PENDING_STATUS, "injected");
+    wallet.reject_broadcasts(-26).await;
+    wallet.assert_refusal("reserve", "injected").await;
+    ledger.mine_mempool().await.unwrap();
+    assert_eq!(wallet.read_balances_sat().await, [0, 0, 100_000]);
     ledger.set_behavior(&Behavior::default()).await.unwrap();
     for _ in 0..2 {
         (wallet.run_withdrawal("reserve").await).assert_status(PENDING_STATUS, "once it confirms");
@@ -275,7 +268,6 @@ async fn withdrawal_does_not_wait_for_a_paused_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist() {
     let wallet = Wallet::start().await;
-    wallet.wait_for_started_voters().await;
     let directory = wallet.fixture.cluster.directory();
     (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
     wallet.approve_withdrawal("amount", "--amount-sat 1000");
@@ -290,7 +282,7 @@ async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowli
         .stdout
         .find(&allowed.to_string()))
     .expect("the description has the address");
-    (wallet.run_withdrawal("amount").await).assert_status(1, "an address on the allowlist");
+    (wallet.assert_refusal("amount", "an address on the allowlist")).await;
     wallet.fixture.ledger.mine_mempool().await.unwrap();
     assert_eq!(wallet.read_balances_sat().await[0], 0);
     amend_settings(directory, "removal", "withdrawal-addresses --any");
@@ -320,29 +312,25 @@ async fn outputs_of_both_accounts_are_listed_with_their_spends_in_the_mempool() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refusal_is_pending_unless_every_device_denies_an_earlier_signature() {
-    let mut wallet = Wallet::start().await;
-    wallet.wait_for_started_voters().await;
+async fn refusal_is_pending_until_a_conflict_is_final() {
+    let wallet = Wallet::start().await;
     (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
-    for file in ["signed", "unsigned"] {
-        wallet.approve_withdrawal(file, "--amount-sat 1000");
-    }
-    wallet.reject_broadcasts(-32603).await;
-    (wallet.run_withdrawal("signed").await).assert_status(PENDING_STATUS, "injected");
+    wallet.approve_withdrawal("refused", "--amount-sat 1000");
     wallet.reject_broadcasts(-26).await;
-    wallet.fixture.cluster.kill(Process::Voter(4));
-    (wallet.run_withdrawal("unsigned").await).assert_status(PENDING_STATUS, "can still confirm");
-    wallet.fixture.cluster.start(Process::Voter(4)).unwrap();
-    for device in 0..4 {
-        (wallet.fixture.cluster.restart(Process::Voter(device))).unwrap();
+    wallet.assert_refusal("refused", "injected").await;
+    let ledger = &wallet.fixture.ledger;
+    ledger.set_behavior(&Behavior::default()).await.unwrap();
+    ledger.mine_mempool().await.unwrap();
+    assert_eq!(wallet.read_balances_sat().await, [0, 50_000, 0]);
+
+    wallet.approve_withdrawal("conflict", "--amount-sat 2000");
+    wallet.run_withdrawal("conflict").await.assert_status(0, "");
+    for _ in 0..3 {
+        (wallet.run_withdrawal("refused").await).assert_status(PENDING_STATUS, "can still confirm");
+        ledger.mine_mempool().await.unwrap();
     }
-    wait_until("a signature of the restarted devices", async || {
-        wallet.wait_for_started_voters().await;
-        let outcome = wallet.run_withdrawal("signed").await;
-        let outcome = outcome.assert_status(PENDING_STATUS, "can still confirm");
-        outcome.stderr.contains("injected").then_some(())
-    })
-    .await;
+    (wallet.run_withdrawal("refused").await).assert_status(1, "has paid 0 sat");
+    assert_eq!(wallet.read_balances_sat().await[0], 2000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -360,22 +348,4 @@ async fn console_shows_the_transfer_of_a_withdrawal_from_the_reserve() {
     ] {
         assert!(text.contains(expected), "{text}");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn only_the_devices_refuse_a_withdrawal_before_the_time_of_its_proposal() {
-    let wallet = Wallet::start().await;
-    let directory = wallet.fixture.cluster.directory();
-    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
-    wallet.approve_withdrawal("amount", "--amount-sat 1000");
-    let file = ProposalFile::load(&directory.join("amount"), &wallet.cluster).unwrap();
-    let Act::Withdraw(mut withdrawal) = file.approval.proposal.act else {
-        panic!("the act is no withdrawal");
-    };
-    withdrawal.proposed_at_s += 3600;
-    let file = approve_locally(directory, Act::Withdraw(withdrawal), Vec::new()).unwrap();
-    file.save(&directory.join("early")).unwrap();
-    let outcome = wallet.run_withdrawal("early").await;
-    let expected_text = "the voters refused the request: rule withdrawal: expected Unix time";
-    outcome.assert_status(PENDING_STATUS, expected_text);
 }

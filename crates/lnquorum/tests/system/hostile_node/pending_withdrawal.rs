@@ -19,7 +19,6 @@ const WITHDRAWN_SAT: u64 = 2_000_000;
 fn approve_withdrawal(testbed: &Testbed, max_fee_sat: u64) -> Approval {
     let withdrawal = Withdrawal {
         lock_time: Withdrawal::LOCK_TIMES.start,
-        proposed_at_s: 0,
         script_pubkey: build_keyless_output(0).script_pubkey,
         parts: vec![WithdrawalPart {
             account: Account::FeeReserve,

@@ -63,7 +63,6 @@ fn spend_reserve(testbed: &mut Testbed, purpose: Purpose, inputs: &[WalletInput]
 fn approve_reserve_withdrawal(testbed: &Testbed) -> Purpose {
     let withdrawal = Withdrawal {
         lock_time: Withdrawal::LOCK_TIMES.start,
-        proposed_at_s: 0,
         script_pubkey: build_foreign_script(),
         parts: vec![WithdrawalPart {
             account: Account::FeeReserve,

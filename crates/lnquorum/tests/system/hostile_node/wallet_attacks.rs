@@ -129,7 +129,6 @@ pub fn sweep_with_excessive_fee(testbed: &mut Testbed) -> AttackResult {
 fn approve_withdrawal(testbed: &Testbed, devices: &[VoterIndex]) -> Purpose {
     let withdrawal = Withdrawal {
         lock_time: Withdrawal::LOCK_TIMES.start,
-        proposed_at_s: 0,
         script_pubkey: build_foreign_script(),
         parts: vec![WithdrawalPart {
             account: Account::Wallet,

@@ -235,7 +235,6 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
     }];
     let withdrawal = Withdrawal {
         lock_time: Withdrawal::LOCK_TIMES.start,
-        proposed_at_s: 0,
         script_pubkey: ScriptBuf::new().to_p2wsh(),
         parts: vec![WithdrawalPart {
             account: Account::Wallet,

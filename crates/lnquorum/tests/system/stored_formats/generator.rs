@@ -3,33 +3,38 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use bitcoin::{Address, Amount, TxOut};
+use bitcoin::hashes::Hash;
+use bitcoin::{Address, Amount, OutPoint, TxOut, Txid};
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_client::Client;
 use lnquorum_node::control::Invoice;
 use lnquorum_setup::Name;
 use lnquorum_storage::SECRETS_PER_PAGE;
-use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
-use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, LocalRotation, Process};
+use lnquorum_testkit::ledger::{Ledger, LedgerClient};
 use lnquorum_testkit::peers::{
-    ChannelAction, ChannelEvent, Command, ConnectionAction, HtlcChange, Instruction, Resolution,
-    SavedChannel,
+    ChannelAction, ChannelEvent, Command, ConnectionAction, HtlcChange, Instruction, Payment,
+    Resolution, SavedChannel,
 };
+use lnquorum_testkit::script::{ChannelOptions, Coordinator, ScriptedChannel, build_add};
 
 use super::snapshot::*;
 use super::{DAILY_LIMIT_SAT, EXPECTED_FILE, PAYMENT_MSAT};
 use crate::admin::run_command;
-use crate::command::EXECUTABLE;
+use crate::command::{EXECUTABLE, run_successfully};
 use crate::node::accounting::{SET_DEFAULT_FEE, read_history, send_with_fee};
 use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, wait_until};
 use crate::node::proxy::Sender;
-use crate::rotation::runbook::rotate_keys;
+use crate::rotation::runbook::{COMPLETE_TEXT, RotationSteps};
 
 const OUTPUT_VARIABLE: &str = "LNQUORUM_FIXTURE_DIRECTORY";
 /// Every approval has expired when the generator ends, so the tests do not depend on the date.
 const LIFETIME_S: u64 = 10;
 /// The routing fee of each settled forward. It keeps the balances at whole satoshis.
 const EARNED_FEE_MSAT: u64 = 4_000;
+/// Each of the two parts of the invoice with the pending receipt.
+const PART_MSAT: u64 = 7_000_000;
 const VOTER_NAMES: [&str; 4] = ["device0", "device1", "device2", "witness0"];
 
 #[tokio::test]
@@ -69,8 +74,8 @@ async fn generate_format_fixture() {
     save_rotated_snapshot(&output_directory, &all_names, start_height).await;
 }
 
-/// Resumes the running snapshot without its node, replaces device 2, and runs the watchtower until
-/// it has stored its fee budget.
+/// Resumes the running snapshot without its node, replaces device 2 in a rotation that retires
+/// [`RETIRED_SLOT`], and runs the watchtower until it has stored its fee budget and its fee lock.
 async fn save_rotated_snapshot(output_directory: &Path, names: &[&str], start_height: u32) {
     let [source, target] =
         [RUNNING_DIRECTORY, ROTATED_DIRECTORY].map(|name| output_directory.join(name));
@@ -81,12 +86,29 @@ async fn save_rotated_snapshot(output_directory: &Path, names: &[&str], start_he
     restore_snapshot(&mut cluster, &source).await;
     let voters = Vec::from_iter((0..cluster.voter_count()).map(Process::Voter));
     (voters.iter()).for_each(|&voter| cluster.start(voter).unwrap());
-    rotate_keys(&mut cluster, &[2]);
-    let processes = [&[Process::Watchtower][..], &voters].concat();
-    (processes.iter()).for_each(|&process| cluster.start(process).unwrap());
+    leave_unfinished_step(&cluster).await;
+    let rotation = LocalRotation::generate_keys(&mut cluster, &[2]).unwrap();
+    run_successfully(&mut rotation.build_drain_command());
+    // A voter stores its unfunded channels only at a clean stop.
+    for voter in [0, 1, 3].map(Process::Voter) {
+        cluster.stop(voter).unwrap();
+    }
+    rotation.run_on_all_voters("switch", COMPLETE_TEXT);
+    rotation.join_coordinators().unwrap();
+    (voters.iter()).for_each(|&voter| cluster.start(voter).unwrap());
+    // A watchtower that cannot store its fee lock pays from the wallet.
+    let client = connect_watchtower(&cluster).await;
+    wait_until("a quorum for fee locks", async || {
+        client.lock_fees(None, Vec::new(), None).await.ok()
+    })
+    .await;
+    client.shut_down().await;
+    cluster.start(Process::Watchtower).unwrap();
     let path = (cluster.get_data_directory(Process::Watchtower)).join("fee-budget.watermark");
     wait_until("the fee budget", async || path.exists().then_some(())).await;
-    for process in processes {
+    let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
+    (cluster.wait_for_watchtower(ledger.mine(0).await.unwrap())).unwrap();
+    for process in [&[Process::Watchtower][..], &voters].concat() {
         cluster.stop(process).unwrap();
     }
     save_snapshot(&cluster, names, start_height, &target).await;
@@ -94,6 +116,35 @@ async fn save_rotated_snapshot(output_directory: &Path, names: &[&str], start_he
     let backup = format!("setup backup --dir device0 --output {BACKUP_FILE}");
     run_command(directory.path(), &backup);
     fs::copy(directory.path().join(BACKUP_FILE), target.join(BACKUP_FILE)).unwrap();
+}
+
+/// Returns a client with the watchtower's key that has read the voters' records.
+async fn connect_watchtower(cluster: &LocalCluster) -> Client {
+    let directory = cluster.load_coordinator(Name::Watchtower(0)).unwrap();
+    let client = Client::connect(&directory).await.unwrap();
+    wait_until("the records", async || client.list_records().await.ok()).await;
+    client
+}
+
+/// Makes [`RETIRED_SLOT`] ready without a funding, collects the votes on its first update, and closes it.
+async fn leave_unfinished_step(cluster: &LocalCluster) {
+    let watchtower = connect_watchtower(cluster).await;
+    let settings = watchtower.get_settings();
+    let directory = cluster.load_coordinator(Name::Node).unwrap();
+    let run_script = move || {
+        let node = &mut Coordinator::connect(&directory).unwrap();
+        node.settings = settings.as_ref().clone();
+        let options = ChannelOptions::default().with_zero_fee();
+        let outpoint = OutPoint::new(Txid::from_byte_array([1; 32]), 0);
+        let mut channel = ScriptedChannel::open(node, RETIRED_SLOT, options, |_| outpoint).unwrap();
+        let updates = vec![build_add(0, 1_000_000, 400, ())];
+        let operations = channel.build_merged_step(node, false, updates).unwrap();
+        let ballot = node.collect_votes(&node.prepare_step(RETIRED_SLOT, operations));
+        assert_eq!(ballot.refusals, []);
+    };
+    tokio::task::spawn_blocking(run_script).await.unwrap();
+    watchtower.force_close(RETIRED_SLOT).await.unwrap();
+    watchtower.shut_down().await;
 }
 
 /// Leaves only the ledger running. Device 0 and the node are killed, and the others stopped.
@@ -157,6 +208,12 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
     let commitment_txid = closing_call.await.unwrap();
     let held_payment_id = fixture.send_forward(Resolution::Hold).await;
     wait_until_idle(fixture, 2, 1).await;
+    let invoice_arguments = format!("invoice --amount-msat {}", 2 * PART_MSAT);
+    let output = fixture.run_command(&invoice_arguments).await.unwrap();
+    let split_invoice: Invoice = serde_json::from_str(&output).unwrap();
+    let part = build_part(fixture, &split_invoice).await;
+    (fixture.send_action(fixture.outgoing, ChannelAction::AddHtlc(part))).await;
+    wait_until_idle(fixture, 2, 2).await;
     // Each of the two leaves one field of a note filled.
     let (mut held_messages, mut unsent_payment_ids) = (Vec::new(), Vec::new());
     for channel_id in [fixture.outgoing, fixture.incoming] {
@@ -164,6 +221,14 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
             (fixture.proxy).intercept_message(Sender::Node, channel_id, "commitment_signed");
         unsent_payment_ids.push(fixture.send_forward(Resolution::Fulfill).await);
         held_messages.push(interception.await);
+        if channel_id == fixture.outgoing {
+            // The first part cannot be fulfilled while `outgoing` awaits a revocation.
+            let part = build_part(fixture, &split_invoice).await;
+            let payment_id = fixture.send_payment(part).await;
+            let outcome = fixture.wait_for_outcome(payment_id).await;
+            assert_eq!(outcome, HtlcChange::Fulfilled);
+            fixture.wait_until_idle(fixture.incoming, 3).await;
+        }
     }
     wait_until("the last revoke_and_ack", async || {
         let summary = fixture.control.show_channel(fixture.incoming).await.ok()?;
@@ -187,6 +252,7 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
         opening_channel_id: opening.channel_id.0,
         funding_txid: opening.funding_txid,
         history: read_history(fixture, "").await,
+        pending_part_msat: PART_MSAT,
     };
     fixture.cluster.kill(Process::Voter(0));
     fixture.cluster.kill(Process::Node);
@@ -251,10 +317,12 @@ async fn fund_accounts(fixture: &Fixture, directory: &Path) {
     let address = run_command(directory, "wallet address --dir device0 --fee-reserve");
     let address = address.trim().parse::<Address<_>>().unwrap();
     let deposit = TxOut {
-        value: Amount::from_sat(FEE_RESERVE_SAT),
+        value: Amount::from_sat(FEE_RESERVE_SAT / 2),
         script_pubkey: address.assume_checked().script_pubkey(),
     };
-    fixture.ledger.fund(&[deposit]).await.unwrap();
+    // The watchtower's attempt to close `RETIRED_SLOT` can occupy one output.
+    let deposits = [deposit.clone(), deposit];
+    fixture.ledger.fund(&deposits).await.unwrap();
     for amount_sat in DEPOSITS_SAT {
         fixture.deposit_to_wallet(amount_sat).await;
     }
@@ -279,6 +347,15 @@ async fn pay_under_daily_limit(fixture: &Fixture) -> [u8; 32] {
     })
     .await;
     payment_hash
+}
+
+async fn build_part(fixture: &Fixture, invoice: &Invoice) -> Payment {
+    Payment {
+        payment_hash: Some(invoice.payment_hash),
+        amount_msat: PART_MSAT,
+        forward: None,
+        ..fixture.build_forward(Resolution::Hold).await
+    }
 }
 
 async fn wait_until_idle(fixture: &Fixture, incoming_count: usize, outgoing_count: usize) {

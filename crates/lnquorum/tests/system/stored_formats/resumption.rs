@@ -7,15 +7,15 @@ use std::path::{Path, PathBuf};
 
 use bitcoin::{Address, ScriptBuf};
 use lnquorum_admin::audit::AuditReport;
-use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::{ANCHOR_SAT, compute_payment_hash};
 use lnquorum_crypto::PointId;
 use lnquorum_node::control::{AccountKind, EntryKind, HistoryEntry};
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response, Sharing,
-    StoredRecord,
+    Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
+    ShareAssignment, Sharing, StoredRecord,
 };
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, VoterDirectory};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store, Watermark};
@@ -72,22 +72,37 @@ macro_rules! define_tests {
 define_tests!(format_2, 2);
 define_tests!(format_3, 3);
 define_tests!(format_4, 4);
+define_tests!(format_5, 5);
 
 #[tokio::test]
 async fn rotated_cluster_of_format_4_resumes() {
     resume_running_cluster(4, ROTATED_DIRECTORY, false).await;
 }
 
+#[tokio::test]
+async fn rotated_cluster_of_format_5_resumes() {
+    resume_running_cluster(5, ROTATED_DIRECTORY, false).await;
+}
+
 #[test]
 fn backup_of_a_rotated_device_yields_the_deposit_address() {
+    check_rotated_backup(4);
+}
+
+#[test]
+fn backup_with_a_retired_slot_yields_the_deposit_address() {
+    check_rotated_backup(5);
+}
+
+fn check_rotated_backup(format: u8) {
     let directory = TempDir::new().unwrap();
-    let backup_path = get_path(4, ROTATED_DIRECTORY).join(BACKUP_FILE);
+    let backup_path = get_path(format, ROTATED_DIRECTORY).join(BACKUP_FILE);
     std::fs::copy(backup_path, directory.path().join(BACKUP_FILE)).unwrap();
     let restore = format!("setup restore --dir restored --backup {BACKUP_FILE}");
     run_command(directory.path(), &restore);
     let output = run_command(directory.path(), "setup verify --dir restored");
     assert!(
-        output.contains(&read_expected(4).deposit_address),
+        output.contains(&read_expected(format).deposit_address),
         "{output}"
     );
 }
@@ -107,6 +122,85 @@ fn watermarks_of_format_4_count_the_stored_commits() {
     }
 }
 
+#[test]
+fn states_of_format_5_have_confirmed_allowances_a_payment_record_and_funding_inputs() {
+    let expected = read_expected(5);
+    let (store, _copy) = open_store(5, "device1");
+    let records = list_records(&store).into_iter();
+    let states = Vec::from_iter(records.filter_map(|record| record.into_slot_parts().0));
+    let find_state = |slot| {
+        let certified = states.iter().find(|certified| certified.state.slot == slot);
+        &certified.unwrap().state
+    };
+    let payments = &find_state(PAYMENT_SLOT).payments;
+    let record = payments.records.list_records(expected.payment_hash).next();
+    let preimage = record.unwrap().preimage.unwrap();
+    assert_eq!(compute_payment_hash(&preimage), expected.payment_hash);
+
+    let (slot, mut forward_count) = (expected.incoming.slot, 0);
+    for live in &find_state(slot).channel.as_ref().unwrap().htlcs {
+        let Some(route) = live.get_route() else {
+            continue;
+        };
+        let assignment = ShareAssignment::from_route(slot, live.htlc.id, route);
+        let mut tables = (states.iter()).flat_map(|certified| &certified.state.payments.allowances);
+        forward_count += usize::from(tables.any(|table| {
+            table.backs_assignment(&assignment)
+                && (table.list_htlc_allowances(assignment.source))
+                    .any(|allowance| table.backs_allowance(allowance))
+        }));
+    }
+    assert!(forward_count >= 3, "{forward_count} backed forwards");
+
+    let channels = states.iter().flat_map(|certified| &certified.state.channel);
+    let terms = Vec::from_iter(channels.flat_map(|channel| &channel.funding_terms));
+    assert!(
+        matches!(terms[..], [terms] if terms.is_broadcast && !terms.inputs.is_empty()),
+        "{terms:?}"
+    );
+}
+
+#[test]
+fn devices_of_format_5_have_offers_a_receipt_wallet_fees_and_a_fee_lock() {
+    let expected = read_expected(5);
+    let count_devices = |snapshot_name, is_match: &dyn Fn(&StoredRecord) -> bool| {
+        let has_match = |name: &&str| {
+            let (store, _copy) = open_snapshot_store(5, snapshot_name, name);
+            list_records(&store).iter().any(is_match)
+        };
+        let names = ["device0", "device1", "device2"];
+        names.into_iter().filter(has_match).count()
+    };
+    let (outgoing_slot, closing_slot) = (expected.outgoing.slot, expected.closing.slot);
+    let device_counts = [
+        count_devices(RUNNING_DIRECTORY, &|record| {
+            matches!(record, StoredRecord::Offers(slot, offers)
+                if *slot == outgoing_slot && !offers.is_empty())
+        }),
+        count_devices(RUNNING_DIRECTORY, &|record| {
+            matches!(record, StoredRecord::Receipts(slot, receipts)
+                if *slot == outgoing_slot
+                    && receipts.values().any(|receipt| receipt.header.sources.len() == 2))
+        }),
+        count_devices(RUNNING_DIRECTORY, &|record| {
+            matches!(record, StoredRecord::PreimageHeights(slot, preimages)
+                if *slot == outgoing_slot && !preimages.is_empty())
+        }),
+        count_devices(RUNNING_DIRECTORY, &|record| {
+            matches!(record, StoredRecord::WalletFee(_, output, (_, fee_sat))
+                if *output == (closing_slot, None) && *fee_sat > 0)
+        }),
+        count_devices(ROTATED_DIRECTORY, &|record| {
+            matches!(record, StoredRecord::FeeLock(signed) if (signed.lock.fees.iter())
+                .any(|fee| fee.funding_outpoint == expected.closing.funding_outpoint))
+        }),
+    ];
+    assert!(
+        device_counts.iter().all(|count| *count >= 2),
+        "{device_counts:?}"
+    );
+}
+
 fn get_path(format: u8, name: &str) -> PathBuf {
     Path::new(FIXTURE_DIRECTORY).join(format!("format-{format}/{name}"))
 }
@@ -123,7 +217,11 @@ fn load_cluster(format: u8) -> Cluster {
 }
 
 fn open_store(format: u8, name: &str) -> (Store, TempDir) {
-    let (copy, source) = (TempDir::new().unwrap(), get_path(format, RUNNING_DIRECTORY));
+    open_snapshot_store(format, RUNNING_DIRECTORY, name)
+}
+
+fn open_snapshot_store(format: u8, snapshot_name: &str, name: &str) -> (Store, TempDir) {
+    let (copy, source) = (TempDir::new().unwrap(), get_path(format, snapshot_name));
     let source = source.join(name).join(DATA_DIRECTORY).join(STORE_DIRECTORY);
     copy_directory(&source, copy.path()).unwrap();
     (Store::open(copy.path()).unwrap(), copy)
@@ -320,7 +418,7 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
         [incoming.local_balance_msat, outgoing.local_balance_msat],
         [
             expected.incoming.balance_msat + forwarded_msat + FORWARD_MSAT,
-            expected.outgoing.balance_msat - forwarded_msat
+            expected.outgoing.balance_msat - forwarded_msat + expected.pending_part_msat
         ]
     );
     assert!(incoming.local_number > expected.incoming.revoked_count + 2);
@@ -337,7 +435,7 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
         let unset = format!("fees unset --channel-id {}", fixture.outgoing);
         fixture.run_command(&unset).await.unwrap();
         assert_required_fee(&fixture, FEE_MSAT).await;
-        // Only the node's history has the payment in this format.
+        // In format 4, only the node's history has the payment.
         let client = fixture.connect_watchtower().await;
         wait_until("the voters' record of the stored payment", async || {
             let response = client.request(0, Request::GetRecord(PAYMENT_SLOT)).await;
@@ -350,6 +448,11 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
             .then_some(())
         })
         .await;
+        if format >= 5 && snapshot_name == ROTATED_DIRECTORY {
+            assert!(client.cluster().is_retired_slot(RETIRED_SLOT));
+            assert!(client.cluster().find_close_limit(RETIRED_SLOT).is_some());
+            client.force_close(RETIRED_SLOT).await.unwrap();
+        }
     }
 }
 
@@ -415,7 +518,8 @@ async fn resume_recovery(format: u8) {
     assert_eq!(commitment.fee.to_sat() == 0, is_zero_fee);
     let commitment_cost_sat = commitment.fee.to_sat() + if is_zero_fee { 0 } else { ANCHOR_SAT };
     let channels = [&expected.incoming, &expected.outgoing, &expected.closing];
-    let channels_msat: u64 = channels.iter().map(|channel| channel.balance_msat).sum();
+    let balances_msat = channels.iter().map(|channel| channel.balance_msat);
+    let channels_msat = balances_msat.sum::<u64>() + expected.pending_part_msat;
     assert_eq!(
         sum_gross_balance_sat(&ledger, &scripts, FUNDING_SAT).await,
         sum_deposits_sat() + channels_msat / 1000 - commitment_cost_sat

@@ -22,12 +22,14 @@ pub const RECOVERY_DIRECTORY: &str = "recovery";
 pub const ROTATED_DIRECTORY: &str = "rotated";
 /// The backup of device 0 in [`ROTATED_DIRECTORY`].
 pub const BACKUP_FILE: &str = "device0.backup";
+/// An unfunded channel that the rotation has retired, from format 5 on. It is above the node's pool.
+pub const RETIRED_SLOT: u32 = 100;
 /// The directory of the recovery's coordinator, and the approved plan.
 pub const RESCUE_DIRECTORY: &str = "rescue";
 pub const PLAN_FILE: &str = "plan.proposal";
 pub const PEERS_FILE: &str = "peers.bin";
 const BLOCKS_FILE: &str = "blocks.json";
-/// The fee reserve is a deposit of the default `fee_reserve_sat`.
+/// The fee reserve's deposits total the default `fee_reserve_sat`.
 pub const FEE_RESERVE_SAT: u64 = 10_000_000;
 /// What is in the wallet before it funds one channel.
 pub const DEPOSITS_SAT: [u64; 3] = [1_500_000, 200_000, 200_000];
@@ -61,6 +63,10 @@ pub struct Expected {
     /// The node's history, from format 4 on.
     #[serde(default)]
     pub history: Vec<HistoryEntry>,
+    /// From format 5 on, an invoice's part on `outgoing`, which its balance lacks. It has a receipt,
+    /// and the other part is fulfilled on `incoming`.
+    #[serde(default)]
+    pub pending_part_msat: u64,
 }
 
 /// A peer's view of a channel.

@@ -10,6 +10,6 @@
 
 **Failed attempts.** The next pass at once replaced the split with a version at the cap. A check of the cached holders missed a split of the last second, and a check for exactly the cap missed HTLC transactions.
 
-**Cost.** If blocks take more than the split's feerate but less than the cap buys, each such claim takes two blocks instead of one, until its last three.
+**Cost.** If blocks take more than the split's feerate but less than the cap buys, each such claim takes two blocks instead of one, until its last three. That [lost forwards](closes_split_below_accurate_estimate.md) at an accurate estimate.
 
 **Test.** `onchain/overstated_estimate_prevents_split`.

@@ -9,7 +9,7 @@
 **Fix.** That memory is deleted. The limit ends at the claim's deadline if no other claim is in time, and in its last three blocks if none ranks higher (`may_block_others`).
 
 **Cost.** With an accurate estimate, such a claim now pays its cap without confirming, and [can block later claims](capped_claim_keeps_input.md). A hostile node can arrange that without a fee rise.
-It gains no more than [a filled commitment](fee-above-the-share.md) already gives it. A claim that was broadcast before a fee rise now also waits at 117,000 sat until the limit ends.
+That gains it more than [a filled commitment](fee-above-the-share.md): [a forward of any size](capped_close_blocks_later_forward.md), if the fee is above about 500,000 sat. A claim that was broadcast before a fee rise now also waits at 117,000 sat until the limit ends, which [lost small forwards](limited_close_blocks_small_forwards.md).
 
 | Rejected, by reasoning | Why |
 |---|---|

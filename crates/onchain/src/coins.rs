@@ -360,6 +360,22 @@ impl Lease {
         self.inputs.iter().map(|input| input.value_sat).sum()
     }
 
+    /// Tells whether the inputs and the mempool's transactions leave half of the account's confirmed value.
+    /// It reads the mempool anew, because the pool can lack another process's spend of the last second.
+    pub async fn leaves_half_free(&self) -> bool {
+        let outputs = self.coins.list_outputs();
+        let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
+        let spenders = find_spenders(self.coins.follower.get_rpc(), &outpoints).await;
+        let (mut free_sat, mut total_sat) = (0, 0);
+        for ((outpoint, value), spender) in outputs.into_iter().zip(spenders) {
+            total_sat += value.to_sat();
+            if spender.is_none() && self.inputs.iter().all(|input| input.outpoint != outpoint) {
+                free_sat += value.to_sat();
+            }
+        }
+        2 * free_sat >= total_sat
+    }
+
     /// Adds outputs until there is at least one, and their total is at least
     /// `compute_required_sat(input_count)`.
     pub async fn select_inputs(

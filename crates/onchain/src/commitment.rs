@@ -102,7 +102,13 @@ impl Broadcaster<'_> {
         // An attempt is for the funding output, because the peer can switch to another commitment.
         let contested = vec![commitment.input[0].previous_output];
         let priority = ClaimPriority::from_close(&close, self.limits);
-        (self.fee_estimator.claim_priorities).record_priority(contested[0], priority, self.height);
+        let stake_cap_sat = self.limits.compute_max_claim_fee_sat(close.stake.total_sat);
+        (self.fee_estimator.claim_priorities).record_priority(
+            contested[0],
+            priority,
+            stake_cap_sat,
+            self.height,
+        );
         let Some(mut target) = self
             .compute_fee_target(child, close.spender, &contested, close.deadline)
             .await
@@ -113,7 +119,6 @@ impl Broadcaster<'_> {
             target = target.without_eviction();
         }
         let mut terms = anchor.compute_terms(&self.record.state, self.limits)?;
-        let stake_cap_sat = self.limits.compute_max_claim_fee_sat(close.stake.total_sat);
         terms.max_fee_sat = terms.max_fee_sat.min(stake_cap_sat);
         let mut result = Ok(());
         if close.spender.is_none() {

@@ -5,7 +5,7 @@
 //!
 //! What a transaction may take does not depend on earlier fees, which another watchtower may have paid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lnquorum_client::SlotRecord;
@@ -174,6 +174,15 @@ impl ReserveShares {
         let sum_shares_sat =
             |shares: &Vec<Share>| shares.iter().map(|share| share.amount_sat).sum();
         self.by_slot.values().map(sum_shares_sat).fold(0, u64::max)
+    }
+
+    /// Returns the largest share of an allowance that has none in `slot`.
+    pub fn find_max_other_share_sat(&self, slot: Slot) -> u64 {
+        let own_shares = self.by_slot.get(&slot).into_iter().flatten();
+        let own_allowances = BTreeSet::from_iter(own_shares.map(|share| share.allowance));
+        (self.by_slot.values().flatten())
+            .filter(|share| !own_allowances.contains(&share.allowance))
+            .fold(0, |max_sat, share| max_sat.max(share.amount_sat))
     }
 
     fn get_active_tables(&self) -> ActiveTables {

@@ -106,56 +106,79 @@ pub(crate) struct ClaimPriorities(Mutex<PriorityTable>);
 #[derive(Default)]
 struct PriorityTable {
     pruned_height: u32,
-    /// Each priority with the height of its pass.
-    entries: BTreeMap<OutPoint, (ClaimPriority, u32)>,
+    entries: BTreeMap<OutPoint, PriorityEntry>,
+}
+
+struct PriorityEntry {
+    priority: ClaimPriority,
+    /// An upper bound on the claim's fee.
+    stake_cap_sat: u64,
+    pass_height: u32,
 }
 
 impl ClaimPriorities {
-    pub fn record_priority(&self, outpoint: OutPoint, priority: ClaimPriority, height: u32) {
+    pub fn record_priority(
+        &self,
+        outpoint: OutPoint,
+        priority: ClaimPriority,
+        stake_cap_sat: u64,
+        height: u32,
+    ) {
         let mut table = self.0.lock();
         if table.pruned_height < height {
             table.pruned_height = height;
             (table.entries)
-                .retain(|_, (_, pass_height)| *pass_height + PRIORITY_LIFETIME_BLOCKS > height);
+                .retain(|_, entry| entry.pass_height + PRIORITY_LIFETIME_BLOCKS > height);
         }
-        table.entries.insert(outpoint, (priority, height));
+        let entry = PriorityEntry {
+            priority,
+            stake_cap_sat,
+            pass_height: height,
+        };
+        table.entries.insert(outpoint, entry);
     }
 
     /// Returns the merged priority of those of `outpoints` that are recorded.
     pub fn find_priority(&self, outpoints: &[OutPoint]) -> Option<ClaimPriority> {
         let table = self.0.lock();
         (outpoints.iter())
-            .filter_map(|outpoint| Some(table.entries.get(outpoint)?.0))
+            .filter_map(|outpoint| Some(table.entries.get(outpoint)?.priority))
             .reduce(ClaimPriority::merge_priority)
     }
 
-    /// Tells whether the claim of `outpoints` may pay a fee that no other claim can replace. It must be
-    /// critical or at its `deadline`, and each other claim that is still in time must yield to it.
+    /// Tells whether the claim of `outpoints` may pay over `limit_sat`. Of the other claims that are still in
+    /// time, each that could replace that fee must yield to it. It must also be critical, at its
+    /// `deadline`, or ahead of a claim that can only wait for its confirmation.
     pub fn may_block_others(
         &self,
         outpoints: &[OutPoint],
         deadline: Option<u32>,
+        limit_sat: u64,
         height: u32,
     ) -> bool {
         let Some(own) = self.find_priority(outpoints) else {
             return false;
         };
-        let is_due =
-            own.is_critical(height) || deadline.is_some_and(|deadline| deadline <= height + 1);
         let table = self.0.lock();
         // The pass at `height` may not have reached every channel yet.
-        let mut others = (table.entries.iter()).filter(|(outpoint, (other, pass_height))| {
-            !outpoints.contains(outpoint)
-                && pass_height + 1 >= height
-                && other.last_height > height
-                && other.forward_sat > 0
+        let others = (table.entries.iter()).filter_map(|(outpoint, entry)| {
+            (!outpoints.contains(outpoint)
+                && entry.pass_height + 1 >= height
+                && entry.priority.last_height > height
+                && entry.priority.forward_sat > 0)
+                .then_some(entry)
         });
+        let is_due = own.is_critical(height)
+            || deadline.is_some_and(|deadline| deadline <= height + 1)
+            || others.clone().any(|other| other.stake_cap_sat <= limit_sat);
         is_due
-            && others.all(|(_, (other, _))| {
-                own.last_height > height
-                    && own.is_critical(height)
-                    && !other.has_precedence(own, height)
-            })
+            && others
+                .filter(|other| other.stake_cap_sat > limit_sat)
+                .all(|other| {
+                    own.last_height > height
+                        && own.is_critical(height)
+                        && !other.priority.has_precedence(own, height)
+                })
     }
 }
 
@@ -164,6 +187,7 @@ mod tests {
     use super::*;
 
     const HEIGHT: u32 = 100;
+    const LIMIT_SAT: u64 = 117_000;
     const STATUSES: [HolderStatus; 4] = [
         HolderStatus::Sufficient,
         HolderStatus::Underpaying,
@@ -199,12 +223,13 @@ mod tests {
                 ..OutPoint::null()
             });
             let own = ClaimPriority::new(Some(last_height), 800);
-            priorities.record_priority(outpoints[0], own, HEIGHT);
+            priorities.record_priority(outpoints[0], own, LIMIT_SAT + 1, HEIGHT);
             if let Some((last_height, forward_sat, pass_height)) = other {
                 let priority = ClaimPriority::new(Some(last_height), forward_sat);
-                priorities.record_priority(outpoints[1], priority, pass_height);
+                priorities.record_priority(outpoints[1], priority, LIMIT_SAT + 1, pass_height);
             }
-            let actual = priorities.may_block_others(&outpoints[..1], Some(deadline), HEIGHT);
+            let actual =
+                priorities.may_block_others(&outpoints[..1], Some(deadline), LIMIT_SAT, HEIGHT);
             assert_eq!(actual, expected, "claim {own:?}, other {other:?}");
         }
     }

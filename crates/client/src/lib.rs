@@ -34,6 +34,7 @@ pub mod peer_rules;
 mod points;
 mod preimage_tally;
 mod preimages;
+mod receipt_verdict;
 mod receipts;
 mod records;
 mod refusals;

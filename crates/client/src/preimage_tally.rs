@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    Channel, HtlcPreimage, Limits, MAX_PREIMAGE_COUNT, MIN_CLAIM_BLOCKS, PreimageHeights,
+    ADOPTED_RECORD_HEIGHT, Channel, HtlcPreimage, Limits, MAX_PREIMAGE_COUNT, MIN_CLAIM_BLOCKS, PreimageHeights,
     PreimageReport, ReceiptDeadlines,
 };
+
+use crate::receipt_verdict::RecordStatus;
 
 /// The reports on one slot.
 pub(crate) struct PreimageTally<'a> {
@@ -67,19 +69,28 @@ impl<'a> PreimageTally<'a> {
     }
 
     /// Tells whether K voters have recorded `item` before the parts of its receipt could fail.
-    pub fn is_complete(&self, item: &HtlcPreimage, min_expiry: u32) -> bool {
+    fn is_complete(&self, item: &HtlcPreimage, min_expiry: u32) -> bool {
         self.count_timely_records(item, min_expiry) >= self.threshold
     }
 
-    /// Tells whether `item` is complete, or the missing reports of `total_count` voters could complete it.
-    pub fn may_be_complete(
+    /// Judges the record of `item`. Adopted records and the missing reports of `total_count` voters
+    /// could complete one that has begun.
+    pub fn get_record_status(
         &self,
         item: &HtlcPreimage,
         min_expiry: u32,
         total_count: usize,
-    ) -> bool {
-        let missing_count = total_count.saturating_sub(self.reporter_count);
-        self.count_timely_records(item, min_expiry) + missing_count >= self.threshold
+    ) -> RecordStatus {
+        let Some(heights) = self.record_heights.get(item) else {
+            return RecordStatus::Incomplete;
+        };
+        let adopted = (heights.iter()).filter(|height| **height == Some(ADOPTED_RECORD_HEIGHT));
+        let unknown_count = adopted.count() + total_count.saturating_sub(self.reporter_count);
+        match self.count_timely_records(item, min_expiry) {
+            count if count >= self.threshold => RecordStatus::Complete,
+            count if count + unknown_count >= self.threshold => RecordStatus::Unknown,
+            _ => RecordStatus::Incomplete,
+        }
     }
 
     fn count_timely_records(&self, item: &HtlcPreimage, min_expiry: u32) -> usize {
@@ -106,18 +117,17 @@ impl<'a> PreimageTally<'a> {
         })
     }
 
-    /// Tells whether the receipts decide on a preimage, because its record is
-    /// incomplete or its disclosure is due.
+    /// Tells whether the receipts decide on a preimage, because a released one has a record
+    /// or its disclosure is due.
     pub fn needs_receipts(&self) -> bool {
         let height = self.get_ledger_height().unwrap_or(0);
-        let recorded_ids = BTreeSet::from_iter(self.record_heights.keys().map(|item| item.htlc_id));
-        (self.record_heights.keys())
-            .any(|item| self.iter_incomplete_deadlines(item).next().is_some())
-            || (self.receipt_expiries.iter())
-                .filter(|(htlc_id, _)| !recorded_ids.contains(&Some(**htlc_id)))
-                .flat_map(|(_, expiries)| expiries)
-                .map(|&min_expiry| ReceiptDeadlines::new(min_expiry, self.limits))
-                .any(|deadlines| (deadlines.due_height..deadlines.timeout_height).contains(&height))
+        let is_due = |&min_expiry: &u32| {
+            let deadlines = ReceiptDeadlines::new(min_expiry, self.limits);
+            (deadlines.due_height..deadlines.timeout_height).contains(&height)
+        };
+        (self.record_heights.keys().filter_map(|item| item.htlc_id))
+            .any(|htlc_id| self.receipt_expiries.contains_key(&htlc_id))
+            || self.receipt_expiries.values().flatten().any(is_due)
     }
 
     /// Returns the number of voters that report `item`.

@@ -47,7 +47,7 @@ pub struct PreimageListing {
     pub heights: BTreeMap<Slot, PreimageHeights>,
     /// The receipts whose preimages are left out, because they may be undisclosed.
     pub withheld_receipts: Vec<Receipt>,
-    /// Those of `withheld_receipts` whose records the voters that did not respond could complete.
+    /// Those of `withheld_receipts` that another process may be claiming, because their records may be complete.
     pub undetermined_receipts: Vec<Receipt>,
 }
 
@@ -265,6 +265,7 @@ impl Client {
 
     /// Like [`Self::list_preimages_from`], but it discloses no receipt. It withholds each one whose
     /// record is incomplete, for the caller to judge: only one of K devices need have a complete one.
+    /// It also withholds each one with a failed or expiring part.
     pub async fn list_recovery_preimages(&self, voter_count: usize) -> Result<PreimageListing> {
         let ledger = &*self.shared.options.ledger;
         self.read_preimage_chunks(self.list_states(), voter_count, ledger, true)

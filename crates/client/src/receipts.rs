@@ -10,7 +10,7 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Operation, PreimageHeights, Receipt,
+    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, MIN_CLAIM_BLOCKS, Operation, PreimageHeights, Receipt,
     ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response, Rule, Slot, Source, Update,
 };
 use rand::SeedableRng;
@@ -20,6 +20,7 @@ use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::QuorumRead;
 use crate::preimage_tally::PreimageTally;
+use crate::receipt_verdict::{PartStatus, ReceiptEvidence, ReceiptVerdict, RecordStatus};
 
 /// Whether the preimage of a receipt may be disclosed for the first time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,8 +240,8 @@ impl Client {
         })
     }
 
-    /// Like [`Self::is_receipt_disclosed`], with `None` if the result depends on silent voters. Then
-    /// fail only the sources that expire too soon for a claim.
+    /// Like [`Self::is_receipt_disclosed`], with `None` if another process may be claiming a source.
+    /// Then fail only the sources that expire too soon for a claim.
     pub async fn read_disclosure(&self, receipt: &Receipt) -> Result<Option<bool>> {
         let states = self
             .list_live_slots(receipt)
@@ -355,9 +356,8 @@ impl Client {
             .collect()
     }
 
-    /// Applies the released receipts of `slot` whose records are incomplete to `preimages`. It
-    /// discloses those that are due or begun, unless they have timed out or lost a part. It removes the preimages of
-    /// the others, and returns their receipts, each with whether missing reports could complete it.
+    /// Applies the [verdict](ReceiptEvidence::compute_verdict) on each released receipt of `slot` to
+    /// `preimages`. Returns the receipts whose preimages it removes, each with whether it is undetermined.
     pub(crate) async fn apply_receipts(
         &self,
         slot: Slot,
@@ -382,7 +382,6 @@ impl Client {
             items.retain(|item| {
                 let live = (item.htlc_id).and_then(|id| channel.find_htlc(Side::Remote, id));
                 live.is_some_and(|live| live.get_route().is_none())
-                    && !tally.is_complete(item, header.min_expiry)
             });
             if items.is_empty() {
                 continue;
@@ -393,8 +392,7 @@ impl Client {
             // The voters' views can lag, so a first disclosure also needs the reader's own height.
             let own_height = ledger.get_height();
             let is_due = own_height.is_some() && height >= deadlines.due_height;
-            let is_timely = height.max(own_height.unwrap_or(0)) < deadlines.timeout_height
-                && self.find_min_expiry(&receipt.sources).is_some();
+            let is_timely = height.max(own_height.unwrap_or(0)) < deadlines.timeout_height;
             let has_disclosed_stage = (receipts.iter()).any(|(header, other)| {
                 header.stage == ReceiptStage::Disclosed
                     && other.preimage == receipt.preimage
@@ -404,17 +402,32 @@ impl Client {
                 || (receipt.sources.iter())
                     .filter_map(|source| self.get_state(source.slot))
                     .any(|state| receipt.is_disclosed_in(&state, ledger));
-            preimages.retain(|item, _| !items.contains(item));
-            if is_public {
-                preimages.extend(items.into_iter().map(|item| (item, None)));
-            } else if !is_recovery && is_timely && (is_begun || is_due) {
-                disclosed.insert(receipt, (items, deadlines.failure_height));
-            } else {
-                let total_count = self.list_voters().len();
-                let is_undetermined = is_begun
-                    && (items.iter())
-                        .any(|item| tally.may_be_complete(item, header.min_expiry, total_count));
-                withheld.push((receipt, is_undetermined));
+            let total_count = self.list_voters().len();
+            let record_status = (items.iter())
+                .map(|item| tally.get_record_status(item, header.min_expiry, total_count))
+                .fold(RecordStatus::Incomplete, Ord::max);
+            let known_height = tally.get_ledger_height().max(own_height).unwrap_or(0);
+            let evidence = ReceiptEvidence {
+                is_public,
+                part_status: self.get_part_status(&receipt, known_height, ledger),
+                record_status,
+                may_disclose: !is_recovery && is_timely && (is_begun || is_due),
+            };
+            let verdict = evidence.compute_verdict();
+            if verdict != ReceiptVerdict::Disclosed || record_status != RecordStatus::Complete {
+                preimages.retain(|item, _| !items.contains(item));
+            }
+            match verdict {
+                ReceiptVerdict::Disclosed => {
+                    for item in items {
+                        preimages.entry(item).or_insert(None);
+                    }
+                }
+                ReceiptVerdict::Disclosable => {
+                    disclosed.insert(receipt, (items, deadlines.failure_height));
+                }
+                ReceiptVerdict::Undetermined => withheld.push((receipt, true)),
+                ReceiptVerdict::Undisclosed => withheld.push((receipt, false)),
             }
         }
         if !disclosed.is_empty() {
@@ -434,6 +447,37 @@ impl Client {
             }
         }
         Ok(withheld)
+    }
+
+    /// Returns the worst status of the sources of `receipt` at `height`. A finished one has failed,
+    /// unless the receipt is marked as disclosed.
+    fn get_part_status(
+        &self,
+        receipt: &Receipt,
+        height: u32,
+        ledger: &dyn LedgerView,
+    ) -> PartStatus {
+        let get_source_status = |source: &Source| {
+            let state = self.get_state(source.slot);
+            let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref()) else {
+                return PartStatus::Doubtful;
+            };
+            let outpoint = &channel.parameters().funding_outpoint;
+            let claim_blocks = MIN_CLAIM_BLOCKS - u32::from(ledger.get_spend(outpoint).is_some());
+            let live = (channel.find_htlc(Side::Remote, source.htlc_id))
+                .filter(|live| live.removal.is_none() || live.is_fulfilled());
+            match live.map(|live| live.htlc.cltv_expiry) {
+                Some(expiry) if height.saturating_add(claim_blocks) <= expiry => PartStatus::Live,
+                Some(_) => PartStatus::Doubtful,
+                None if source.htlc_id >= channel.next_remote_htlc_id => PartStatus::Doubtful,
+                None => PartStatus::Failed,
+            }
+        };
+        let pending_status = match self.has_pending_failure(receipt) {
+            true => PartStatus::Doubtful,
+            false => PartStatus::Live,
+        };
+        (receipt.sources.iter().map(get_source_status)).fold(pending_status, Ord::max)
     }
 
     /// Returns the earliest expiry of `sources`, unless one has failed or finished.

@@ -15,6 +15,10 @@ pub const MAX_RECEIPT_SOURCE_COUNT: usize = 64;
 /// A commitment and its HTLC transaction need one block each.
 pub const MIN_CLAIM_BLOCKS: u32 = 2;
 
+/// The height of a released receipt's preimage that a voter has adopted after a lost disk or a rotation.
+/// Such a record may or may not have been timely, so a reader counts the voter as silent.
+pub const ADOPTED_RECORD_HEIGHT: u32 = u32::MAX;
+
 /// Recorded preimages, each with the ledger's height at its first record, if that is known.
 pub type PreimageHeights = BTreeMap<HtlcPreimage, Option<u32>>;
 

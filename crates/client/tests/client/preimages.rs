@@ -424,6 +424,68 @@ async fn reader_does_not_complete_a_disclosure_after_a_part_has_failed() {
     assert_eq!(count_disks_with_preimage(&cluster), 1);
 }
 
+/// Returns the second part's channel, and a released receipt whose preimage `voters` have.
+async fn start_with_recorded_receipt(voters: &[VoterIndex]) -> (TestCluster, TestChannel, Receipt) {
+    let (cluster, first) = start_with_htlc().await;
+    let second = TestChannel::open(&cluster, &first.client).await;
+    commit_htlc(&second).await;
+    let (htlc_id, preimage) = (0, PREIMAGE);
+    let sources = Vec::from([first.slot, second.slot].map(|slot| Source { slot, htlc_id }));
+    let receipt = Receipt { preimage, sources };
+    let release = (first.client).record_receipt(&receipt, ReceiptStage::Released);
+    release.await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    record_first_part(&cluster, &receipt, voters);
+    (cluster, second, receipt)
+}
+
+#[tokio::test(start_paused = true)]
+async fn complete_record_is_withheld_after_a_part_has_failed() {
+    let (cluster, second, receipt) = start_with_recorded_receipt(&[0, 1, 2]).await;
+    let failure = Update::Fail { htlc_id: 0 };
+    second.sign_remote(vec![failure]).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    let listing = second.client.list_recovery_preimages(7).await.unwrap();
+    assert!(listing.heights.is_empty());
+    assert_eq!(second.client.read_disclosure(&receipt).await, Ok(Some(false)));
+}
+
+/// Another process may have claimed the expiring part, so the others do not fail yet.
+#[tokio::test(start_paused = true)]
+async fn complete_record_is_withheld_once_a_part_expires_too_soon_for_a_claim() {
+    for (mined_count, slot_count, disclosure) in [(98, 2, Some(true)), (99, 0, None)] {
+        let (cluster, second, receipt) = start_with_recorded_receipt(&[0, 1, 2]).await;
+        mine_until(&cluster, mined_count).await;
+        assert_eq!(count_released_slots(&cluster).await, slot_count);
+        assert_eq!(second.client.read_disclosure(&receipt).await, Ok(disclosure));
+    }
+}
+
+/// The rebuilt voter cannot know whether it had the preimage in time.
+#[tokio::test(start_paused = true)]
+async fn rebuilt_voter_leaves_a_timed_out_record_undetermined() {
+    for voters in [&[0, 1][..], &[0, 1, 2]] {
+        let (cluster, second, receipt) = start_with_recorded_receipt(voters).await;
+        mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+        cluster.crash_voter(2, false);
+        cluster.connect_node(&second.client, 2);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(count_disks_with_preimage(&cluster), 3);
+        assert_eq!(count_released_slots(&cluster).await, 0);
+        assert_eq!(second.client.read_disclosure(&receipt).await, Ok(None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepted_receipt_does_not_replace_a_released_one() {
+    let (cluster, second, receipt) = start_with_recorded_receipt(&[0]).await;
+    let write = (second.client).record_receipt(&receipt, ReceiptStage::Accepted);
+    write.await.unwrap();
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn recovery_is_told_which_receipts_have_fewer_than_k_records() {
     for (voters, slot_count) in [(&[0, 1][..], 0), (&[0, 1, 2], 2)] {

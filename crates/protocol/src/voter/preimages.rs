@@ -11,7 +11,7 @@ use lnquorum_channel::{Side, compute_payment_hash};
 use super::Voter;
 use super::records::{RecordKey, Records};
 use crate::{
-    CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
+    ADOPTED_RECORD_HEIGHT, CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
     MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageHeights, PreimageReport, ReceiptStage, Refusal,
     Response, Slot, SlotReport,
 };
@@ -123,6 +123,19 @@ impl Records {
             // It fails only for a slot without a channel, which needs no preimage.
             self.insert_preimages(report.slot, 0, &report.preimages)
                 .ok();
+            self.mark_adopted_preimages(report.slot);
+        }
+    }
+
+    /// Gives the preimages of the released receipts in `slot` [`ADOPTED_RECORD_HEIGHT`], because the
+    /// reported heights would turn a minority's record into K timely ones.
+    fn mark_adopted_preimages(&mut self, slot: Slot) {
+        for (item, height) in self.preimages.get_mut(&slot).into_iter().flatten() {
+            let receipt = (item.htlc_id).and_then(|id| self.receipts.get(&slot)?.get(&id));
+            if receipt.is_some_and(|receipt| receipt.header.stage == ReceiptStage::Released) {
+                *height = Some(ADOPTED_RECORD_HEIGHT);
+                self.dirty_keys.insert(RecordKey::Preimages(slot));
+            }
         }
     }
 

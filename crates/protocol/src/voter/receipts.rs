@@ -8,12 +8,13 @@ use super::preimages::check_count;
 use super::records::{RecordKey, Records};
 use crate::memory_budget::admits_receipts_above_budget;
 use crate::{
-    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, Refusal, Response, Slot,
+    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, ReceiptStage, Refusal, Response, Slot,
     ValidationContext,
 };
 
 impl Voter {
-    /// Makes `receipt` replace what is stored for its live sources in `slot`.
+    /// Makes `receipt` replace what is stored for its live sources in `slot`. An accepted one
+    /// replaces no later stage, whose deadlines still govern a recorded preimage.
     pub(super) fn record_receipt(
         &self,
         slot: Slot,
@@ -24,7 +25,12 @@ impl Voter {
         check_receipt_size(&receipt)?;
         let mut records = self.records.lock();
         let certified = records.require_certified(slot, sequence)?;
-        let htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
+        let mut htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
+        htlc_ids.retain(|&htlc_id| {
+            receipt.header.stage > ReceiptStage::Accepted
+                || (records.find_receipt(slot, htlc_id))
+                    .is_none_or(|stored| stored.header.stage == ReceiptStage::Accepted)
+        });
         let settings = validation_context.settings;
         let sources = &receipt.header.sources;
         // The budget has admitted each HTLC, and so one receipt of constant size for it.

@@ -1,0 +1,38 @@
+"""The node fails the large part of an undetermined receipt, and then fulfills the small part.
+
+Devices 0 to 2 get the preimage before the node crashes. The node returns one block before the large part's expiry,
+while devices 0 and 1 are paused. They resume after the large part has failed.
+--control: no device is paused.
+"""
+
+import signal
+
+from multi_part_harness import pause_processes, restore_links, settle_part
+from node_harness import run_scenario
+from receipt_harness import interrupt_release, kill_watchtowers, mine_to_height
+
+EXPIRY_BLOCKS = 24
+
+
+def check_invoice(cluster, is_control):
+    large, small, proxies = interrupt_release(cluster, [490_000_000, 10_000_000], EXPIRY_BLOCKS, 7, 3, kill_watchtowers)
+    cluster.stop_last_process(signal.SIGKILL)
+    mine_to_height(cluster, cluster.get_height() + EXPIRY_BLOCKS - 1)
+    restore_links(proxies)
+    with pause_processes([] if is_control else cluster.voter_pids[:2]):
+        cluster.spawn_node()
+        try:
+            large_removal = settle_part(large, 60)
+        except Exception as error:
+            # With the preimage, the node closes this channel for a claim.
+            if not is_control:
+                raise
+            large_removal = f"none ({error})"
+    removals = [large_removal, settle_part(small, 60)]
+    print(f"removals: {removals}")
+    if removals == ["fail", "fulfill"]:
+        return "expected no preimage after the 490,000 sat part was failed, got update_fulfill_htlc for 10,000 sat"
+    return None
+
+
+run_scenario(check_invoice)

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::System;
 use super::peers::PeerDriver;
 use crate::scenario::Scenario;
-use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::ledger::{Behavior, LedgerClient};
 use lnquorum_testkit::peers::{Command, PeerOptions};
 use lnquorum_testkit::script::Counterparty;
 
@@ -36,13 +36,17 @@ impl System {
             .map_or(deposit, |report| {
                 report.transaction.input[0].previous_output
             });
-        let outpoint = simulation.choose(&[
-            genesis,
-            genesis,
-            OutPoint::new(random_txid, 0),
-            OutPoint::new(deposit.txid, u16::MAX.into()),
-            deposit,
-            faucet_input,
+        let missing_output = OutPoint::new(deposit.txid, u16::MAX.into());
+        let (outpoint, event) = simulation.choose(&[
+            (genesis, "inputs/channels on the genesis output"),
+            (genesis, "inputs/channels on the genesis output"),
+            (
+                OutPoint::new(random_txid, 0),
+                "inputs/channels on an unknown transaction",
+            ),
+            (missing_output, "inputs/channels on a missing output"),
+            (deposit, "inputs/channels on a deposit"),
+            (faucet_input, "inputs/channels on a spent output"),
         ]);
         simulation.false_funding_outpoint.set(Some(outpoint));
         let process = simulation.stopped.child_token();
@@ -70,8 +74,21 @@ impl System {
                 }
             }
             simulation.count_event("inputs/channels on a false outpoint");
+            simulation.count_event(event);
         };
+        // The node accepts a spent or missing output only while it cannot look that up.
+        let fails_lookup = [missing_output, faucet_input].contains(&outpoint);
+        let (ledger, method) = (&simulation.ledger, "gettxout");
+        if fails_lookup {
+            let behavior = Behavior::clone(&ledger.get_behavior());
+            ledger.set_behavior(behavior.with_error(method, -32603, "Internal error"));
+        }
         timeout(OPENING_TIMEOUT, open_channel).await.ok();
+        if fails_lookup {
+            let mut behavior = Behavior::clone(&ledger.get_behavior());
+            behavior.errors.remove(method);
+            ledger.set_behavior(behavior);
+        }
     }
 
     /// Sends random bytes to the node's peer port.

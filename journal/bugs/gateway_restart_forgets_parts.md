@@ -9,7 +9,7 @@
 **Failed attempt.** The gateway took each HTLC with an allowance as accepted. But it requests one for every new HTLC, so it claimed a duplicate that its caller meant to fail, and closed that channel. It also missed trimmed parts, which need no allowance.
 
 **Fix.** `RequestAllowance` stores the acceptance on an update quorum, as a receipt without a preimage. A later process reads it before it records a preimage for that hash. A routed HTLC is no part.
-A part whose sibling was refused before the restart counts as accepted until the caller fails it.
+A [later fix](gateway_failover_revives_refused_payment.md) stores refusals too.
 
 **Cost.** One synced round in each first `RequestAllowance` of a part.
 

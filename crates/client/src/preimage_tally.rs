@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    ADOPTED_RECORD_HEIGHT, Channel, HtlcPreimage, Limits, MAX_PREIMAGE_COUNT, MIN_CLAIM_BLOCKS, PreimageHeights,
-    PreimageReport, ReceiptDeadlines,
+    ADOPTED_RECORD_HEIGHT, Channel, HtlcPreimage, Limits, MAX_PREIMAGE_COUNT, MIN_CLAIM_BLOCKS,
+    PreimageHeights, PreimageReport, ReceiptDeadlines,
 };
 
 use crate::receipt_verdict::RecordStatus;

@@ -10,8 +10,9 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, MIN_CLAIM_BLOCKS, Operation, PreimageHeights, Receipt,
-    ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response, Rule, Slot, Source, Update,
+    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, MIN_CLAIM_BLOCKS, Operation,
+    PreimageHeights, Receipt, ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response,
+    Rule, Slot, Source, Update,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -32,6 +33,18 @@ pub enum ReceiptStatus {
     /// A part has ended or is about to expire.
     Unclaimable,
 }
+
+/// Whether a gateway has accepted an HTLC as a part of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PartDecision {
+    /// A preimage for another part with its hash is recorded for it too.
+    Accepted,
+    /// Its payment was refused, so it must fail.
+    Refused,
+}
+
+/// The `min_expiry` of a refused part's record, which thus sorts after its acceptance.
+const REFUSED_PART_EXPIRY: u32 = u32::MAX;
 
 /// Authenticated receipts, by their headers.
 pub type ReportedReceipts = BTreeMap<ReceiptHeader, Receipt>;
@@ -89,28 +102,50 @@ impl Client {
         (self.write_receipt(header, &receipt.preimage, self.list_live_slots(receipt))).await
     }
 
-    /// Stores on an update quorum that `source`, with `htlc`, is a part of a payment whose preimage this
-    /// process lacks. The record is an accepted receipt that encrypts the hash instead.
-    pub async fn record_payment_part(&self, source: Source, htlc: &Htlc) -> Result<()> {
+    /// Stores on an update quorum the `decision` on `source`, with `htlc`, as a part of a payment whose
+    /// preimage this process lacks. The record is an accepted receipt that encrypts the hash instead.
+    pub async fn record_payment_part(
+        &self,
+        source: Source,
+        htlc: &Htlc,
+        decision: PartDecision,
+    ) -> Result<()> {
         let header = ReceiptHeader {
             stage: ReceiptStage::Accepted,
             epoch: self.get_proposal_epoch().ok().map(|claim| claim.epoch),
             payment_hash: htlc.payment_hash,
             sources: vec![source],
-            min_expiry: htlc.cltv_expiry,
+            min_expiry: match decision {
+                PartDecision::Accepted => htlc.cltv_expiry,
+                PartDecision::Refused => REFUSED_PART_EXPIRY,
+            },
         };
         (self.write_receipt(header, &htlc.payment_hash, [source.slot].into())).await
     }
 
-    /// Returns the sources of the receipts and [parts](Self::record_payment_part) in `slot`, from a
-    /// close quorum.
-    pub async fn read_payment_parts(&self, slot: Slot) -> Result<BTreeSet<Source>> {
-        let reports = (self.read_encrypted_receipts(slot, self.cluster().quorums().close)).await?;
-        let authentic = reports.receipts.iter().filter(|encrypted| {
-            self.decrypt_secret(encrypted).is_some()
-                || reports.count_reporters(&encrypted.header) >= self.get_signer_count()
+    /// Returns the latest [decision](Self::record_payment_part) on `source`, from a close quorum. A
+    /// source of a receipt is accepted.
+    pub async fn read_payment_part(&self, source: Source) -> Result<Option<PartDecision>> {
+        let voter_count = self.cluster().quorums().close;
+        let reports = (self.read_encrypted_receipts(source.slot, voter_count)).await?;
+        let receipts =
+            (reports.receipts.iter()).filter(|item| item.header.sources.contains(&source));
+        let decisions = receipts.filter_map(|encrypted| {
+            let header = &encrypted.header;
+            let (decision, reporter_count) = match header.min_expiry {
+                REFUSED_PART_EXPIRY => (
+                    PartDecision::Refused,
+                    reports.reporters[&remove_epoch(header)].len(),
+                ),
+                _ => (PartDecision::Accepted, reports.count_reporters(header)),
+            };
+            // Only a ciphertext authenticates an epoch.
+            match self.decrypt_secret(encrypted) {
+                Some(_) => Some((header.epoch, decision)),
+                None => (reporter_count >= self.get_signer_count()).then_some((None, decision)),
+            }
         });
-        Ok((authentic.flat_map(|encrypted| encrypted.header.sources.iter().copied())).collect())
+        Ok(decisions.max().map(|(_, decision)| decision))
     }
 
     /// Returns the receipts of replaced node keys that K voters of an update quorum report for `slot`.
@@ -254,7 +289,9 @@ impl Client {
         let ledger = &*self.shared.options.ledger;
         let listing = (self.list_preimage_heights(states, voter_count, ledger)).await?;
         let recorded = listing.list_preimages();
-        let is_disclosed = receipt.sources.iter().any(|source| {
+        // The voters drop the receipt of a finished part, so its bare record has had no verdict.
+        let is_unfailed = |source: &&Source| self.find_min_expiry(&[**source]).is_some();
+        let is_disclosed = receipt.sources.iter().filter(is_unfailed).any(|source| {
             let is_match = |item: &HtlcPreimage| {
                 item.preimage == receipt.preimage
                     && item.htlc_id.is_none_or(|id| id == source.htlc_id)

@@ -57,6 +57,8 @@ pub(crate) struct Service {
     accepted_parts: Mutex<payment_parts::AcceptedParts>,
     /// The HTLCs from before the start whose acceptance is not yet read. It is locked after `accepted_parts`.
     earlier_htlcs: Mutex<payment_parts::AcceptedParts>,
+    /// The parts of refused payments. It is locked after `accepted_parts`.
+    refused_parts: Mutex<payment_parts::AcceptedParts>,
 }
 
 impl Service {
@@ -75,6 +77,7 @@ impl Service {
             started: CancellationToken::new(),
             accepted_parts: Mutex::default(),
             earlier_htlcs: Mutex::default(),
+            refused_parts: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };

@@ -1,13 +1,15 @@
 //! The HTLCs that have passed `RequestAllowance`. Those with one hash are one payment, so a
-//! preimage for one of them is recorded for all, whatever becomes of the caller.
+//! preimage for one of them is recorded for all, whatever becomes of the caller. A refusal
+//! ends the payment, and its parts stay refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use lnquorum_channel::Side;
-use lnquorum_client::{Action, ClientError};
+use lnquorum_client::{Action, ClientError, PartDecision};
 use lnquorum_protocol::{
-    HtlcPreimage, LiveHtlc, Outcome, Receipt, ReceiptStage, Slot, SlotState, Source,
+    HtlcPreimage, LiveHtlc, Outcome, Receipt, ReceiptStage, Rule, Slot, SlotState, Source,
 };
 use tokio::time::timeout;
 
@@ -34,46 +36,102 @@ impl Service {
         }
     }
 
-    /// Reads from the voters which of the earlier HTLCs with `payment_hash` were accepted.
+    /// Reads from the voters which of the earlier HTLCs with `payment_hash` were accepted or refused.
     async fn restore_accepted_parts(&self, payment_hash: [u8; 32]) -> Result<(), ClientError> {
         let sources = Vec::from_iter(
             (self.earlier_htlcs.lock().iter())
                 .filter_map(|(&source, hash)| (*hash == payment_hash).then_some(source)),
         );
         for source in sources {
-            let is_accepted = self.find_unfailed_htlc(source).is_some()
-                && (self.client.read_payment_parts(source.slot).await?).contains(&source);
+            let decision = match self.find_unfailed_htlc(source) {
+                Some(_) => self.client.read_payment_part(source).await?,
+                None => None,
+            };
             let mut parts = self.accepted_parts.lock();
-            if self.earlier_htlcs.lock().remove(&source).is_some() && is_accepted {
-                parts.insert(source, payment_hash);
-            }
+            let is_unread = self.earlier_htlcs.lock().remove(&source).is_some();
+            match decision.filter(|_| is_unread) {
+                Some(PartDecision::Accepted) => parts.insert(source, payment_hash),
+                Some(PartDecision::Refused) => {
+                    self.refused_parts.lock().insert(source, payment_hash)
+                }
+                None => None,
+            };
         }
         Ok(())
+    }
+
+    /// Reads what earlier processes have decided on the parts with the hash of `source`.
+    pub(super) async fn restore_payment(&self, source: Source) -> CallResult<()> {
+        let Some(live) = self.find_unfailed_htlc(source) else {
+            return Ok(());
+        };
+        let read = self.restore_accepted_parts(live.htlc.payment_hash);
+        (self.client.run_while_available(read).await)
+            .map_err(|error| CallError::from_action(&error, Action::Retry))
+    }
+
+    pub(super) fn check_part_unrefused(&self, source: Source) -> CallResult<()> {
+        let is_refused = self.refused_parts.lock().contains_key(&source);
+        let actual = format_args!("id {}, whose payment was refused", source.htlc_id);
+        Ok(Rule::FeeReserve.require(!is_refused, "a part of an unrefused payment", actual)?)
     }
 
     /// Stores on the voters that `source` is accepted, for a later process.
     pub(super) async fn record_accepted_part(&self, source: Source) -> CallResult<()> {
-        let is_recorded = self.accepted_parts.lock().contains_key(&source);
-        if let Some(live) = self.find_unfailed_htlc(source).filter(|_| !is_recorded) {
-            (self.client.record_payment_part(source, &live.htlc).await)
-                .map_err(|error| CallError::from_action(&error, Action::Retry))?;
+        if self.accepted_parts.lock().contains_key(&source) {
+            return Ok(());
         }
+        self.check_part_unrefused(source)?;
+        self.record_decision(source, PartDecision::Accepted).await
+    }
+
+    async fn record_decision(&self, source: Source, decision: PartDecision) -> CallResult<()> {
+        let Some(live) = self.find_unfailed_htlc(source) else {
+            return Ok(());
+        };
+        let write = (self.client).record_payment_part(source, &live.htlc, decision);
+        (self.client.run_while_available(write).await)
+            .map_err(|error| CallError::from_action(&error, Action::Retry))
+    }
+
+    /// Adds `source` to its payment, unless a concurrent call has refused that.
+    pub(super) fn insert_accepted_part(&self, source: Source) -> CallResult<()> {
+        let mut parts = self.accepted_parts.lock();
+        self.check_part_unrefused(source)?;
+        parts.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
+        parts
+            .extend((self.find_unfailed_htlc(source)).map(|live| (source, live.htlc.payment_hash)));
         Ok(())
     }
 
-    /// Notes the final result of `RequestAllowance` for `source`. A refusal ends its whole payment.
-    pub(super) fn update_accepted_parts(&self, source: Source, is_accepted: bool) {
-        let Some(live) = self.find_unfailed_htlc(source) else {
-            return;
+    /// Ends the payment of the refused `source`, also for a later process. `is_recorded` tells whether
+    /// the voters have an acceptance of `source`. A payment without an accepted part leaves no record.
+    pub(super) async fn refuse_payment(&self, source: Source, is_recorded: bool) -> CallResult<()> {
+        let Some(payment_hash) =
+            (self.find_unfailed_htlc(source)).map(|live| live.htlc.payment_hash)
+        else {
+            return Ok(());
         };
-        let mut parts = self.accepted_parts.lock();
-        parts.retain(|&part, payment_hash| {
-            (is_accepted || *payment_hash != live.htlc.payment_hash)
-                && self.find_unfailed_htlc(part).is_some()
-        });
-        (self.earlier_htlcs.lock())
-            .retain(|_, payment_hash| is_accepted || *payment_hash != live.htlc.payment_hash);
-        parts.extend(is_accepted.then_some((source, live.htlc.payment_hash)));
+        let siblings = {
+            let mut accepted = self.accepted_parts.lock();
+            let mut refused = self.refused_parts.lock();
+            let ended = Vec::from_iter(accepted.extract_if(.., |_, hash| *hash == payment_hash));
+            if ended.is_empty() && !is_recorded && !refused.contains_key(&source) {
+                return Ok(());
+            }
+            refused.extend(ended);
+            refused.insert(source, payment_hash);
+            refused.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
+            Vec::from_iter((refused.iter()).filter_map(|(&part, hash)| {
+                (*hash == payment_hash && part != source).then_some(part)
+            }))
+        };
+        // `source` is first, so that a repeated call after a crash cannot pass without its siblings.
+        self.record_decision(source, PartDecision::Refused).await?;
+        let record_refusal = |part| self.record_decision(part, PartDecision::Refused);
+        try_join_all(siblings.into_iter().map(record_refusal))
+            .await
+            .map(drop)
     }
 
     /// Records each of `preimages` that is for an accepted part in `slot` for all parts of its payment.

@@ -185,14 +185,18 @@ impl Service {
     ) -> CallResult<proto::RequestAllowanceResponse> {
         let proto::RequestAllowanceRequest { slot, htlc_id } = request;
         let source = Source { slot, htlc_id };
-        let result = self.accept_part(source).await;
-        if !matches!(&result, Err(error) if error.0.code() == tonic::Code::Unavailable) {
-            self.update_accepted_parts(source, result.is_ok());
+        let mut is_recorded = false;
+        let result = self.accept_part(source, &mut is_recorded).await;
+        if matches!(&result, Err(error) if error.0.code() != tonic::Code::Unavailable) {
+            self.refuse_payment(source, is_recorded).await?;
         }
         result.map(|()| proto::RequestAllowanceResponse {})
     }
 
-    async fn accept_part(&self, source: Source) -> CallResult<()> {
+    /// Sets `is_recorded` once the voters have the acceptance of `source`.
+    async fn accept_part(&self, source: Source, is_recorded: &mut bool) -> CallResult<()> {
+        self.restore_payment(source).await?;
+        self.check_part_unrefused(source)?;
         match self.try_accept_part(source).await? {
             Err(ClientError::Rejected(Refusal::NotYet(_))) => {
                 self.client.wait_for_allowances(&[source]).await;
@@ -201,8 +205,10 @@ impl Service {
             result => result?,
         }
         self.record_accepted_part(source).await?;
+        *is_recorded = true;
         // The part may have turned unclaimable during that write.
-        Ok(self.try_accept_part(source).await??)
+        self.try_accept_part(source).await??;
+        self.insert_accepted_part(source)
     }
 
     /// Returns the client's decision on the slot's latest state. It holds the slot's lock only for that.

@@ -6,6 +6,6 @@
 
 **Cause.** The silent voters could complete K timely records, and the node waited for them without limit.
 
-**Fix.** It fails each part one block before that part's own expiry, when a claim could no longer confirm. Later parts keep waiting.
+**Fix.** It fails each part one block before that part's own expiry, when a claim could no longer confirm. Later parts [fail once that one has](receipt_invariant.md).
 
 **Test.** `node/undetermined_receipt_outlasts_expiry`.

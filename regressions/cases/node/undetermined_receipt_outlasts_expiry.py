@@ -22,9 +22,7 @@ def check_invoice(cluster, is_control):
         kill_and_wait(pid)
     restore_links(proxies)
     cluster.spawn_node()
-    # The small part can still be claimed, so it waits for the witnesses.
-    removals = [settle_part(large, 60), settle_part(small, 60 if is_control else 2)]
-    expected = ["fail", "fail" if is_control else None]
+    removals, expected = [settle_part(large, 60), settle_part(small, 60)], ["fail", "fail"]
     return None if removals == expected else f"expected {expected} one block before the first expiry, got {removals}"
 
 

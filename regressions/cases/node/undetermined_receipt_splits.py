@@ -21,18 +21,9 @@ def check_invoice(cluster, is_control):
     restore_links(proxies)
     with pause_processes([] if is_control else cluster.voter_pids[:2]):
         cluster.spawn_node()
-        try:
-            large_removal = settle_part(large, 60)
-        except Exception as error:
-            # With the preimage, the node closes this channel for a claim.
-            if not is_control:
-                raise
-            large_removal = f"none ({error})"
+        large_removal = settle_part(large, 60)
     removals = [large_removal, settle_part(small, 60)]
-    print(f"removals: {removals}")
-    if removals == ["fail", "fulfill"]:
-        return "expected no preimage after the 490,000 sat part was failed, got update_fulfill_htlc for 10,000 sat"
-    return None
+    return None if removals == ["fail"] * 2 else f"expected both parts to fail, got {removals}"
 
 
 run_scenario(check_invoice)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join;
@@ -448,7 +449,38 @@ async fn complete_record_is_withheld_after_a_part_has_failed() {
     assert_eq!(count_released_slots(&cluster).await, 0);
     let listing = second.client.list_recovery_preimages(7).await.unwrap();
     assert!(listing.heights.is_empty());
-    assert_eq!(second.client.read_disclosure(&receipt).await, Ok(Some(false)));
+    assert_eq!(
+        second.client.read_disclosure(&receipt).await,
+        Ok(Some(false))
+    );
+}
+
+/// The voters drop the receipt of a finished part, but still report its preimage.
+#[tokio::test(start_paused = true)]
+async fn record_of_a_part_that_fails_during_the_read_is_no_disclosure() {
+    let (cluster, second, receipt) = start_with_recorded_receipt(&[0]).await;
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    let is_finished = Arc::new(AtomicBool::new(false));
+    for voter in 0..7 {
+        let is_finished = is_finished.clone();
+        cluster.set_hook(voter, move |request, response| match request {
+            Request::GetPreimages(_) if !is_finished.load(Ordering::SeqCst) => {
+                Some(Response::Recorded)
+            }
+            _ => Some(response),
+        });
+    }
+    let finish_part = async {
+        second.revoke_local().await.unwrap();
+        let failure = Update::Fail { htlc_id: 0 };
+        second.sign_remote(vec![failure]).await.unwrap();
+        second.store_secret_and_hold().await;
+        second.revoke_local().await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+        is_finished.store(true, Ordering::SeqCst);
+    };
+    let (disclosure, ()) = join(second.client.read_disclosure(&receipt), finish_part).await;
+    assert_eq!(disclosure, Ok(Some(false)));
 }
 
 /// Another process may have claimed the expiring part, so the others do not fail yet.
@@ -458,7 +490,10 @@ async fn complete_record_is_withheld_once_a_part_expires_too_soon_for_a_claim() 
         let (cluster, second, receipt) = start_with_recorded_receipt(&[0, 1, 2]).await;
         mine_until(&cluster, mined_count).await;
         assert_eq!(count_released_slots(&cluster).await, slot_count);
-        assert_eq!(second.client.read_disclosure(&receipt).await, Ok(disclosure));
+        assert_eq!(
+            second.client.read_disclosure(&receipt).await,
+            Ok(disclosure)
+        );
     }
 }
 

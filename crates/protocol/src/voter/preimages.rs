@@ -11,9 +11,9 @@ use lnquorum_channel::{Side, compute_payment_hash};
 use super::Voter;
 use super::records::{RecordKey, Records};
 use crate::{
-    ADOPTED_RECORD_HEIGHT, CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
-    MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageHeights, PreimageReport, ReceiptStage, Refusal,
-    Response, Slot, SlotReport,
+    ADOPTED_RECORD_HEIGHT, CertifiedState, Channel, HtlcPreimage, InvalidRequest,
+    MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageHeights, PreimageReport,
+    ReceiptStage, Refusal, Response, Slot, SlotReport,
 };
 
 impl Channel {

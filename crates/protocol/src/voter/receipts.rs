@@ -8,8 +8,8 @@ use super::preimages::check_count;
 use super::records::{RecordKey, Records};
 use crate::memory_budget::admits_receipts_above_budget;
 use crate::{
-    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, ReceiptStage, Refusal, Response, Slot,
-    ValidationContext,
+    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, ReceiptStage, Refusal,
+    Response, Slot, ValidationContext,
 };
 
 impl Voter {

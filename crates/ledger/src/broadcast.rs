@@ -37,6 +37,23 @@ impl RpcClient {
     /// mempool. Only the latter has the carve-out of Core 29 and 30, and recognizes every confirmed
     /// transaction with an unspent output.
     pub async fn send_transaction(&self, transaction: &Transaction) -> Result<(), RpcError> {
+        self.send_with_fallback(transaction, false).await
+    }
+
+    /// Like [`Self::send_transaction`], but a rejection proves that this call has relayed nothing:
+    /// after a `submitpackage` without a response, a failed fallback returns that call's error.
+    pub async fn send_transaction_strictly(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<(), RpcError> {
+        self.send_with_fallback(transaction, true).await
+    }
+
+    async fn send_with_fallback(
+        &self,
+        transaction: &Transaction,
+        is_strict: bool,
+    ) -> Result<(), RpcError> {
         let encoded = serialize_hex(transaction);
         let params = json!([[encoded], NO_MAX_FEERATE]);
         // A probe has no transaction, which it could broadcast after the caller has abandoned it.
@@ -66,6 +83,8 @@ impl RpcClient {
                 result.await.map_err(|error| match error.get_code() {
                     // With `-privatebroadcast` and Tor unreachable, the transaction was not validated.
                     Some(error_code::MISCELLANEOUS) => package_error,
+                    Some(error_code::ALREADY_CONFIRMED) => error,
+                    _ if is_strict && package_error.get_code().is_none() => package_error,
                     _ => error,
                 })
             }

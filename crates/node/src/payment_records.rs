@@ -54,7 +54,16 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
             payment_hash,
             route,
         }));
-        if let Err(error) = submit_with_retries(node, operations).await {
+        // The voters match a claim by its hash, so that of another part on the channel blocks the
+        // failure. That part's preimage keeps the hash from being paid again.
+        let is_claim_explained = || {
+            (is_failed || matches!(reported, Outcome::Released(Evidence::Ledger { .. })))
+                && (history.list_records(payment_hash).iter())
+                    .any(|other| other.route.slot == route.slot && other.preimage.is_some())
+        };
+        if let Err(error) = submit_with_retries(node, operations).await
+            && !is_claim_explained()
+        {
             tracing::warn!(route.slot, %error, "the voters refuse the failure of a payment's part");
             outcome = Outcome::Forgotten;
         }

@@ -235,19 +235,30 @@ fn repeat_receipt(
         })
     } else if records.iter().any(|record| record.preimage.is_none()) {
         Err(ControlError::Pending(message))
+    } else if paid_msat < request.amount_msat
+        && !request.ignores_old_payments
+        && node.payment_history.may_have_missed(&request.payment_hash)
+    {
+        Err(ControlError::Pending(format!(
+            "{message}; the rest may be paid too: this host lacks old payments, and the voters' filter \
+             of those matches the hash; ask the recipient"
+        )))
     } else {
         Err(ControlError::Refused(message))
     }
 }
 
-/// Requires that each approved part of `payment_hash` which the voters record has failed. A channel
-/// keeps the evidence of such a failure, so no approval overrides its absence.
+/// Requires that each approved part of `payment_hash` in the voters' records or the history has failed.
+/// A channel keeps the evidence of such a failure, so no approval overrides its absence.
 fn check_approved_parts(node: &Node, payment_hash: [u8; 32]) -> Result<(), ControlError> {
-    let Some(state) = node.client.get_state(PAYMENT_SLOT) else {
-        return Ok(());
-    };
-    let entries = state.payments.find_entry(&payment_hash).into_iter();
-    let mut routes = (state.payments.records.list_records(payment_hash))
+    let (state, records) = (node.client.get_state(PAYMENT_SLOT), get_records(node));
+    let entries = (state.iter()).filter_map(|state| state.payments.find_entry(&payment_hash));
+    // The history outlasts the voters' records, but lacks a failure that another host has certified.
+    let mut stored = node.payment_history.list_records(payment_hash);
+    stored.retain(|PaymentRecord { route, .. }| {
+        !records.is_part_failed(payment_hash, route.slot, route.ticket)
+    });
+    let mut routes = (records.list_records(payment_hash).chain(stored))
         .filter_map(|record| record.is_approved.then_some(record.route))
         .chain(entries.flat_map(|entry| entry.parts.iter().copied()));
     if routes.all(|route| node.payment_history.is_part_failed(payment_hash, &route)) {

@@ -164,10 +164,14 @@ impl Wallet {
                 "another transaction in the mempool spends input {outpoint} of the funding"
             )));
         }
-        if let Err(error) = rpc.send_transaction(&funding).await {
+        if let Err(error) = rpc.send_transaction_strictly(&funding).await {
+            let error = OnChainError::from(error);
             // The mempool's lowest feerate may have risen above the plan's.
-            if !self.bump_funding(plan, slot, &funding, false).await? {
-                return Err(error.into());
+            match self.bump_funding(plan, slot, &funding, false).await {
+                Ok(true) => {}
+                // Without a verdict on the funding, the ledger may have relayed it.
+                Err(bump_error) if !error.is_unavailable() => return Err(bump_error),
+                _ => return Err(error),
             }
         }
         Ok(())
@@ -233,7 +237,7 @@ impl Wallet {
             terms.parent_fee_sat = entry.fees.ancestor.to_sat();
             original = original.or(Some(entry));
         }
-        let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
+        let estimate = (rpc.get_fee_estimate(TARGET_BLOCKS).await?).get_lower_bound();
         let is_sufficient =
             terms.parent_fee_sat * 1000 >= estimate.to_sat_per_kwu() * terms.parent_weight;
         let fee_sat = FeeTarget::new(estimate, original.as_ref(), None)

@@ -14,7 +14,7 @@ use lnquorum_protocol::{Channel, Limits};
 use crate::OnChainError;
 use crate::closing::{Closing, ClosingKind};
 use crate::preimages::IncomingPreimages;
-use crate::record::{OfferedHtlc, get_protected_msat};
+use crate::record::{ChannelRecord, OfferedHtlc, OutputTerms, get_protected_msat};
 use crate::shares::ShareKey;
 use crate::spend_events::{ScannedSpend, SpendType};
 
@@ -90,6 +90,8 @@ pub(super) struct Outputs {
     pub unclaimable_htlcs: BTreeMap<OutPoint, [u8; 32]>,
     /// The hash, the sat and the expiry of each offered HTLC whose output is not spent at depth.
     unsettled_offers: BTreeSet<([u8; 32], u64, u32)>,
+    /// The terms of each offered HTLC's output, and whether a block spends it with the preimage.
+    offered_outputs: Vec<(OutputTerms, bool)>,
     /// The payment hash of each offered HTLC that no block spends.
     pub unspent_offered_htlcs: BTreeMap<OutPoint, [u8; 32]>,
 }
@@ -140,12 +142,37 @@ impl Outputs {
 
     /// Tells whether `offered` has no output, or only outputs that are spent at depth.
     pub fn is_settled(&self, offered: &OfferedHtlc) -> bool {
-        let terms = (
-            offered.payment_hash,
-            offered.amount_msat / 1000,
-            offered.cltv_expiry,
-        );
-        !self.unsettled_offers.contains(&terms)
+        !self.unsettled_offers.contains(&offered.get_output_terms())
+    }
+
+    /// Tells whether the peer has not got `offered`, although another HTLC of `record` may have revealed
+    /// its preimage. Of the HTLCs with equal outputs, fulfilled ones and then low tickets count as claimed.
+    pub fn is_unclaimed(&self, record: &ChannelRecord, offered: &OfferedHtlc) -> bool {
+        let (payment_hash, terms) = (&offered.payment_hash, offered.get_output_terms());
+        let outputs = (self.offered_outputs.iter()).filter(|(terms, _)| terms.0 == *payment_hash);
+        let equal_outputs = outputs.clone().filter(|(other, _)| *other == terms);
+        let claimed_count = equal_outputs
+            .clone()
+            .filter(|(_, is_claimed)| *is_claimed)
+            .count();
+        match (equal_outputs.count(), outputs.count()) {
+            _ if record.is_ticket_fulfilled(offered.ticket) => false,
+            (0, 0) => false,
+            // A pending step can have moved its amount to the peer's balance.
+            (0, _) => record.find_preimage(payment_hash).is_none(),
+            // This includes a claim in the mempool.
+            (_, 1) => !self.revealed_preimages.contains_key(payment_hash),
+            (equal_count, _) => {
+                let preceding_tickets = (record.list_offered_htlcs())
+                    .filter(|other| {
+                        other.get_output_terms() == terms && other.ticket != offered.ticket
+                    })
+                    .filter(|other| other.is_fulfilled || other.ticket < offered.ticket)
+                    .map(|other| other.ticket);
+                claimed_count < equal_count
+                    && claimed_count <= BTreeSet::from_iter(preceding_tickets).len()
+            }
+        }
     }
 
     /// Reads the spend of an `outpoint` that no record explains. It may be an HTLC that the peer has
@@ -265,13 +292,19 @@ impl OutputScan<'_> {
                 action,
             );
             if let OutputKind::Htlc(htlc) = kind {
-                if htlc.offerer == Side::Local
-                    && spend
-                        .as_ref()
-                        .is_none_or(|spend| spend.depth < self.limits.confirmation_depth)
-                {
+                if htlc.offerer == Side::Local {
                     let terms = (htlc.payment_hash, output.value.to_sat(), htlc.cltv_expiry);
-                    outputs.unsettled_offers.insert(terms);
+                    if (spend.as_ref())
+                        .is_none_or(|spend| spend.depth < self.limits.confirmation_depth)
+                    {
+                        outputs.unsettled_offers.insert(terms);
+                    }
+                    let is_claimed = (spend.iter().flat_map(|spend| &spend.transaction.input))
+                        .filter(|input| input.previous_output == outpoint)
+                        .any(|input| {
+                            extract_preimage(&input.witness, &htlc.payment_hash).is_some()
+                        });
+                    outputs.offered_outputs.push((terms, is_claimed));
                 }
                 if let Some(spend) = spend {
                     self.visit_htlc_spend(

@@ -39,6 +39,15 @@ pub(super) struct OfferedHtlc {
     pub backing: Backing,
 }
 
+/// The hash, the sat and the expiry of an HTLC's output.
+pub(super) type OutputTerms = ([u8; 32], u64, u32);
+
+impl OfferedHtlc {
+    pub fn get_output_terms(&self) -> OutputTerms {
+        (self.payment_hash, self.amount_msat / 1000, self.cltv_expiry)
+    }
+}
+
 /// Returns the amount of `live` that the fee reserve protects. A received payment counts as soon as
 /// `preimages` has its preimage, because its settlement cannot be signed while the peer is offline.
 pub(super) fn get_protected_msat(live: &LiveHtlc, preimages: &IncomingPreimages) -> u64 {
@@ -139,6 +148,14 @@ impl ChannelRecord {
             }),
             _ => None,
         }))
+    }
+
+    /// Tells whether the certified state has a fulfillment of `ticket`, in any version of its HTLC.
+    pub(super) fn is_ticket_fulfilled(&self, ticket: Ticket) -> bool {
+        (self.list_offered_htlcs()).any(|offered| offered.ticket == ticket && offered.is_fulfilled)
+            || (self.state.channel.iter())
+                .flat_map(|channel| &channel.tickets.fulfilled)
+                .any(|fulfillment| fulfillment.ticket == ticket)
     }
 
     /// Returns the preimage of `payment_hash` if the state, a pending step or a ballot has it.

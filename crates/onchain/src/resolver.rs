@@ -660,6 +660,9 @@ impl<'a> Pass<'a> {
                 .get(payment_hash)
                 .copied()
                 .or_else(|| record.find_preimage(payment_hash))
+                // Any preimage settles a forward, but a payment's parts add up to what the peer got.
+                && !(matches!(backing, Backing::Payment | Backing::DailyLimit)
+                    && outputs.is_unclaimed(record, &offered))
             {
                 if let Backing::Forward(source) = backing {
                     self.scheduler

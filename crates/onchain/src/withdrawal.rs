@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
-use lnquorum_ledger::{ConfirmedSpend, RpcError, error_code};
+use bitcoin::{OutPoint, Transaction, Txid};
+use lnquorum_ledger::{ConfirmedSpend, FeeEstimate, RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 
@@ -240,7 +240,7 @@ impl Wallet {
         has_effect: &mut bool,
     ) -> Result<(), WithdrawalError> {
         let rpc = self.follower.get_rpc();
-        let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
+        let estimate = rpc.get_fee_estimate(TARGET_BLOCKS).await?;
         let mut signed = Vec::new();
         for (part_index, (part, status)) in (0..).zip(withdrawal.parts.iter().zip(statuses)) {
             let replaced = match *status {
@@ -277,7 +277,7 @@ impl Wallet {
             if (self.find_mempool_conflict(&transaction, replaced).await?).is_some() {
                 return Err(WithdrawalError::Reserved);
             }
-            if let Err(error) = rpc.send_transaction(&transaction).await {
+            if let Err(error) = rpc.send_transaction_strictly(&transaction).await {
                 // Inputs are also missing once another version of this transaction has confirmed.
                 *has_effect = error.get_code() != Some(error_code::REJECTED);
                 return Err(error.into());
@@ -297,7 +297,7 @@ impl Wallet {
         &self,
         purpose: Purpose,
         part: &WithdrawalPart,
-        estimate: FeeRate,
+        estimate: FeeEstimate,
         replaced: Option<Txid>,
     ) -> Result<Option<(Transaction, Lease)>, WithdrawalError> {
         let original = match replaced {
@@ -310,7 +310,11 @@ impl Wallet {
             parent_fee_sat: 0,
             max_fee_sat: part.max_fee_sat,
         };
-        let target = FeeTarget::new(estimate, original.as_ref(), None);
+        let feerate = match replaced {
+            Some(_) => estimate.get_lower_bound(),
+            None => estimate.get_feerate(),
+        };
+        let target = FeeTarget::new(feerate, original.as_ref(), None);
         let Some(fee_sat) = target.and_then(|target| target.compute_claim_fee_sat(&terms, 0))
         else {
             return Ok(None);

@@ -28,7 +28,7 @@ def check_write_off():
         invalid_change = {"route_htlc": {"htlc_id": 7, "route": route | {"ticket": 7}}}
         calls = [[{"write_off_htlc": 0}, second] for second in (invalid_change, {"write_off_htlc": 1})]
         calls = ([] if IS_CONTROL else calls) + [[{"write_off_htlc": 1}]]
-        statuses = [gateway.call_once("UpdateRoutes", slot=incoming.slot, changes=changes)[0] for changes in calls]
+        statuses = [gateway.wait_for_verdict("UpdateRoutes", slot=incoming.slot, changes=changes) for changes in calls]
         expected = ["FAILED_PRECONDITION"] * (len(calls) - 1) + ["OK"]
         return statuses == expected, expected, statuses
 

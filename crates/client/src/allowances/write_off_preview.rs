@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use lnquorum_protocol::{
     Charge, ChargeList, ChargeSubject, Missing, Operation, Refusal, Rule, Slot, SlotState, Source,
-    Transition, ValidationContext,
+    Transition, ValidationContext, Violation,
 };
 
-use super::CHARGE_VALIDITY_S;
+use super::plan::Plan;
+use super::{CHARGE_VALIDITY_S, has_valid_charge};
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::steps::precheck::StateOverlay;
@@ -54,27 +55,60 @@ impl Client {
         Ok(transition)
     }
 
+    /// Like [`Self::obtain_charge`] for each of `write_offs`, but plans either all charges or none.
+    pub async fn obtain_write_off_charges(&self, write_offs: &[(Source, u64)]) -> Result<()> {
+        self.check_proposing()?;
+        let charges = self.build_write_off_charges(write_offs);
+        self.with_plan(|plan, validation_context| {
+            preview_plan(plan, &charges, validation_context)?;
+            let table = validation_context.get_allowance_table();
+            (charges.iter())
+                .filter(|charge| !has_valid_charge(&table, charge, validation_context.now_s))
+                .try_for_each(|&charge| plan.add_charge(charge, validation_context))
+        })
+        .map_err(Refusal::from)?;
+        let is_ready = |validation_context: &ValidationContext| {
+            let table = validation_context.get_allowance_table();
+            (charges.iter())
+                .all(|charge| has_valid_charge(&table, charge, validation_context.now_s))
+        };
+        self.wait_for_table(self.compute_deadline(), is_ready).await
+    }
+
+    fn build_write_off_charges(&self, write_offs: &[(Source, u64)]) -> Vec<Charge> {
+        let valid_until_s = self.get_time_s() + CHARGE_VALIDITY_S;
+        Vec::from_iter(write_offs.iter().map(|&(source, amount_msat)| Charge {
+            subject: ChargeSubject::WriteOff(source),
+            amount_msat,
+            valid_until_s,
+        }))
+    }
+
     /// Returns the planned charges with those of `write_offs`, if the daily limit admits all.
     fn preview_charges(&self, write_offs: &[(Source, u64)]) -> Result<ChargeList, Refusal> {
-        let valid_until_s = self.get_time_s() + CHARGE_VALIDITY_S;
-        self.with_plan(|plan, validation_context| {
-            let mut planned = None;
-            let result = write_offs.iter().try_for_each(|&(source, amount_msat)| {
-                let charge = Charge {
-                    subject: ChargeSubject::WriteOff(source),
-                    amount_msat,
-                    valid_until_s,
-                };
-                plan.check_charge(&charge, validation_context)?;
-                planned.get_or_insert_with(|| plan.table.charges.clone());
-                plan.table.charges.add_charge(charge);
-                Ok(())
-            });
-            let previewed = plan.table.charges.clone();
-            if let Some(planned) = planned {
-                plan.table.charges = planned;
-            }
-            result.map(|()| previewed)
-        })
+        let charges = self.build_write_off_charges(write_offs);
+        Ok(self.with_plan(|plan, validation_context| {
+            preview_plan(plan, &charges, validation_context)
+        })?)
     }
+}
+
+/// Returns the charges of `plan` with `charges`, if the daily limit admits all. It adds none to `plan`.
+fn preview_plan(
+    plan: &mut Plan,
+    charges: &[Charge],
+    validation_context: &ValidationContext,
+) -> Result<ChargeList, Violation> {
+    let mut planned = None;
+    let result = charges.iter().try_for_each(|&charge| {
+        plan.check_charge(&charge, validation_context)?;
+        planned.get_or_insert_with(|| plan.table.charges.clone());
+        plan.table.charges.add_charge(charge);
+        Ok(())
+    });
+    let previewed = plan.table.charges.clone();
+    if let Some(planned) = planned {
+        plan.table.charges = planned;
+    }
+    result.map(|()| previewed)
 }

@@ -7,8 +7,8 @@ use lnquorum_client::{
 };
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    Backing, Channel, ChargeSubject, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot,
-    SlotState, Source, Ticket, Transition, Update, Violation,
+    Backing, Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Source,
+    Ticket, Transition, Update, Violation,
 };
 
 use super::Service;
@@ -135,9 +135,9 @@ impl Service {
             }
         }
         // A charge cannot be undone, so it follows every check.
-        for &(source, amount_msat) in &own.write_offs {
-            let charge = (self.client).obtain_charge(ChargeSubject::WriteOff(source), amount_msat);
-            self.client.run_while_available(charge).await?;
+        if !own.write_offs.is_empty() {
+            let charges = self.client.obtain_write_off_charges(&own.write_offs);
+            self.client.run_while_available(charges).await?;
         }
         let pending = self.submit_steps(slot, received, own, peer_nonce).await?;
         self.record_fulfilled_parts(&slot.state).await?;

@@ -231,8 +231,9 @@ impl ChannelTask {
     async fn select_closing_fee_sat(&self, closee_script: &ScriptBuf) -> Option<u64> {
         let accepted = self.get_accepted_closing();
         let rpc = self.node.follower.get_rpc();
-        let feerate_per_kw = match rpc.estimate_feerate(CLOSING_TARGET_BLOCKS).await {
-            Ok(feerate) => feerate.to_sat_per_kwu(),
+        let feerate_per_kw = match rpc.get_fee_estimate(CLOSING_TARGET_BLOCKS).await {
+            Ok(estimate) if accepted.is_some() => estimate.get_lower_bound().to_sat_per_kwu(),
+            Ok(estimate) => estimate.get_feerate().to_sat_per_kwu(),
             Err(_) if accepted.is_some() => return None,
             Err(_) => self.node.follower.get_feerate().to_sat_per_kwu(),
         };

@@ -50,6 +50,7 @@ def interrupt_release(
     """Only the first `receipt_voter_count` voters get the receipt, and `release_voter_count` the preimage.
 
     `before_release` is called with both channels between the two. If it closes both, no voter may get the preimage.
+    With a minority of holders it must stop the watchtowers, which copy the record.
     """
     proxies, ledger_url = insert_proxies(cluster), cluster.config["ledger"]["url"]
     ledger_proxy, config_path = LedgerProxy(ledger_url.rstrip("/")), cluster.node_directory / "config.toml"
@@ -95,6 +96,8 @@ def interrupt_release(
         cut_links(release_voter_count)
         ledger_proxy.gate = None
         if poll_until(lambda: expected_holders.issubset(list_holders()), 20):
+            holders = set(list_holders())
+            require_true(holders == expected_holders, f"expected a preimage only on {expected_holders}, got {holders}")
             return large, small, proxies
         require_true(not list_holders(), f"expected the preimage on devices {expected_holders}, got {list_holders()}")
         ledger_proxy.gate = lambda: True

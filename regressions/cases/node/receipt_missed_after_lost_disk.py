@@ -9,9 +9,17 @@ import os
 import select
 import shutil
 import signal
+from contextlib import ExitStack
 
 from checks import require_true, wait_until
-from multi_part_harness import describe_partial_settlement, pause_processes, prepare_standby, settle_part, start_host
+from multi_part_harness import (
+    describe_partial_settlement,
+    list_watchtower_pids,
+    pause_processes,
+    prepare_standby,
+    settle_part,
+    start_host,
+)
 from node_harness import run_scenario
 from receipt_harness import interrupt_release
 
@@ -20,8 +28,14 @@ AMOUNTS_MSAT = [490_000_000, 10_000_000]
 
 def check_invoice(cluster, is_control):
     standby, pids = prepare_standby(cluster), cluster.voter_pids
-    large, small, _ = interrupt_release(cluster, AMOUNTS_MSAT, 200, 5, 1)
+    watchtower_pause = ExitStack()
+
+    def pause_watchtowers(*_):
+        watchtower_pause.enter_context(pause_processes(list_watchtower_pids(cluster)))
+
+    large, small, _ = interrupt_release(cluster, AMOUNTS_MSAT, 200, 5, 1, pause_watchtowers)
     with pause_processes(pids[:1]):
+        watchtower_pause.close()
         cluster.stop_last_process(signal.SIGKILL)
         # A pidfd is readable once every thread has exited, and so has released the store's lock.
         descriptor = os.pidfd_open(pids[1])

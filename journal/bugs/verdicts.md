@@ -1,7 +1,7 @@
 # Verdicts on suspected bugs
 
 All checks were model-run, against the simulated ledger. A and M number the faults that the journal's files a to l and m to z admitted at 5aad9f0.
-A later row overrides an earlier one, and the README's known issues override both. An entry without a row was not tried: A22, A34 to A36, M6, M36, M40, and most gateway and node leads.
+A later row overrides an earlier one, and the README's known issues override both. An entry without a row was not tried.
 
 | Area | Entry | Subject | Verdict | Evidence |
 |---|---|---|---|---|
@@ -284,3 +284,229 @@ A later row overrides an earlier one, and the README's known issues override bot
 | payouts retest | payouts lead 3 | `Withdraw`'s refusal looks like an outage | fixed | `gateway/withdrawal_refusal_lacks_rule`: the trailer names the rule. The code stays UNAVAILABLE, as an earlier transaction can confirm. |
 | payouts retest | payouts lead 4 | a hostile node's terms delay withdrawals | not tried | By reading, it holds: the delay ends with a force close, or after 2,016 blocks. It has no test. |
 | payouts retest | payouts lead 5 | full tables, reorganized fundings | not tried | Only unit tests fill the tables. |
+
+## Later verdicts
+
+"README n" is the number of a known issue at add46395.
+
+| Area | Entry | Subject | Verdict | Evidence |
+|---|---|---|---|---|
+| fees | README 1 | a close's fee stops at 117,000 sat | fixed | `onchain/restart_limits_close_fee` and `close_below_an_overstated_estimate_pays_its_cap_by_its_deadline`. The limit depends on no memory and ends for the claim nearest its deadline, which can then block later claims. |
+| fees | README 2 | the only output never splits | fixed | `onchain/overstated_estimate_prevents_split`: 10 of 16 unclaimed before, none now. |
+| fees | suspected | our capped claim keeps an urgent claim's input | open | Reproduced. Fixed from Core 31 where the urgent claim's stake and source cover the holder's fee, up to about 500,000 sat: `urgent_close_adds_outputs_to_replace_a_fee_above_its_feerate_cap`. Beyond that, `forward_is_claimed_beside_a_capped_close_whose_fee_exceeds_half_of_it` is expected to fail. |
+| fees | suspected | first escalation above twice the estimate | fixed | `close_that_paid_below_the_estimate_rises_to_at_most_twice_that`. Seed 3446 was not replayed at 1b12b6c4. |
+| fees | README 3 | a filled commitment costs over half | no fix is possible | By reading; nothing was built. Without a balance of ours the forward is the whole stake, and O9, O12 and L2 cap its close at half. Any higher cap loses a smaller forward, and a bound at signing cannot see a later rise. The expected failure stays. |
+| fees | README 4 | two probes exceed a dust limit below 2,000 sat | open | By reading, no simple rule: a replacement needs its probe, and a minimum for the limit leaves the same 1,998 sat at stake. `probes_fit_a_dust_limit_below_two_minimal_htlcs` is expected to fail. |
+| fees | README 19 | a watchtower spends an evicted funding's input | fixed | `onchain/watchtower_double_spends_evicted_funding`. It still takes that input if no other output suffices. |
+| fees | docs | "One case remains", "loses at least half" | fixed | docs/security.md lists four cases and drops that bound. |
+| fees | tests | `the_node_forwards_only_what_the_reserve_backs` gained `--max-fee-sat 1000` | fixed | It runs with and without the option. The original bound on the reserve alone cannot hold by default: the payout's unused fee limit, at most 5,000 sat, stays in the wallet. The test bounds that and the total. |
+| fees | tests | vacuous pin assertion in `pending_withdrawal` | fixed | It requires that the transfer pays only our accounts, and that the claim replaces it. |
+| fees | Second tests: reserve | `status` advises raising `fee_reserve_sat` | fixed | `reserve_below_its_limit_needs_only_a_deposit_and_names_the_minimum_locks`. |
+| fixture | record3 lead 1 | memory grows without bound under mixed load | refuted | Heap profiles and separate loads: blocks add nothing, payment records level off after their limit of 8,192, and the rest is capped caches and allocator arenas. No mixed run reached the limits. See memory_grows_under_mixed_load.md. |
+| fixture | record3 lead 1, closed channels | a closed channel's memory is never released | not tried | Over 1,500 closes, each kept about 9 KB on a voter, 20 KB on a watchtower and 30 KB on the node. Only `max_slot_count` bounds it. No test shows it. |
+| leads | docs/storage.md | an upgrade after a crash needs the old release first | refuted | Four kills of loaded clusters of 5aad9f0: every store opened, the peers accepted all signatures and secrets, and the balances matched. `steps_of_a_killed_voter_of_format_4_give_their_certified_states`. The caveat is deleted. |
+| leads | gateway lead 1 | a repeated `ForceClose` returns another transaction | refuted as a loss; not reproduced | Eight closes that raced with an update, four with two paused voters, each gave the same bytes four times. The lead's rate was 3 in 554, so this does not exclude it. By reading, a close moves to the newest commitment if its stored certificate gets too few shares in 2 s; both are unrevoked. |
+| leads | gateway lead 2 | calls succeed after `ForceClose` | fixed | Offers: `gateway/offer_is_signed_after_force_close`. `RequestAllowance` was refused already in a run. `ValidateHolderCommitment` still succeeds; the revocation gets `ABORTED`, and the close stayed the same. |
+| leads | gateway lead 3 | a ticket gets `htlc_failed` and `htlc_fulfilled` | refuted | By reading, the second event is needed: once the ledger has the preimage, the voters refuse the first one's evidence. docs/gateway.md now says so. |
+| leads | gateway lead 4 | `RequestAllowance` returns before the certificate | fixed | Earlier: `gateway/unconfirmed_allowance_blocks_slot` passes. In a run, the voters had the allowance after a kill right after the call. |
+| leads | gateway lead 5 | a refused `UpdateChannel` leaves a write-off charged | fixed | By the payouts' work, `gateway/refused_update_charges_write_off`. |
+| leads | gateway lead 7 | two brief refusals give `ABORTED` | fixed | `two_brief_refusals_on_one_state_do_not_fail_the_channel`, a unit test; not reproduced on the programs. Two refusals within 60 s still count as one. |
+| leads | gateway lead 8 | a cancelled `SetupChannel` keeps its reservation | fixed | `gateway/cancelled_setup_keeps_reservation`. |
+| leads | node lead (signing.rs:115) | refused forwards stall at the probe limit | fixed | Earlier: `node/third_probe_stall` and `node/probe_limit_drops_valid_forward` pass. By reading, the dust rule no longer refuses a probe. |
+| leads | node lead (preimages.rs:57) | the gateway accepts a payment on a closed channel | refuted | On the programs, `RequestAllowance` got `FAILED_PRECONDITION` after our `ForceClose`, and after one block with the peer's commitment. |
+| leads | node lead (channel/mod.rs:283) | a resumption reports no finished HTLC | fixed | Earlier: `node/lost_fail_back` passes. By reading, every resumption goes through the same `set_state`. |
+| leads | node lead (closed.rs:21) | one timeout stops a closed channel's steps | fixed | Earlier: `node/lost_fail_back_without_quorum` passes, and `allows_next_step` ignores a timeout. |
+| leads | node lead (accounting/mod.rs:102) | the history is wrong after a switch back | fixed | Earlier: `operator/history_wrong_after_switch_back` passes. |
+| leads | node lead (blocks.rs:205) | a peer's deposit appears as our sweep | fixed | `node/peer_deposit_is_reported_as_sweep`. A peer's claim that pays our address directly is still a `sweep` with its fee. |
+| leads | node lead (forwarding.rs:276) | a forward fails with 0x400f after a lost disk | fixed | `node/lost_log_fails_forward_permanently`. |
+| leads | node lead (funding.rs:24) | a funding's change is unusable after a restart | refuted | On the programs, `channel open` exits with 1 with or without a restart, because a funding spends only confirmed outputs. That status is right, and the message names the missing amount. |
+| leads | node lead (history.rs:46) | an empty range exits with 1 | fixed | `operator/empty_history_range_exit_status`. |
+| leads | A22, M6 | peers time out under lasting overload | refuted as a loss | One run with 1,500 channels, three throttled voters and 25,949 forwards in 150 s. Peers disconnected 2,071 times after 60 s without a reply. Every forward ended within 13 s of the overload's end, no channel closed, and all balances matched. The waits remain: BOLT 2 cannot decline an HTLC, and refusing one takes steps too. |
+| leads | M7 | peers time out during a rotation's pause | refuted as a loss | One run with 200 channels and a pause of over 75 s; peers disconnected 120 times after 60 s. All 425 signed forwards were fulfilled, 342 unsigned offers were dropped, and no channel closed. The pause is no shorter. |
+| leads | A34 | a refused `SignFunding` leaves its charge | fixed | `gateway/refused_funding_keeps_charge`: that call now returns `UNAVAILABLE`. The charge stays, because no voter can tell that no device has signed. |
+| leads | A35 | a repeated `UpdateChannel` is refused after a lost disk | fixed | Earlier: `gateway/update_replay_after_failover` passes. |
+| leads | A36, first part | no event retracts a reorganized spend | refuted | By reading: the manual says that a reorganization can undo `output_spent`, events with failure evidence wait for `confirmation_depth`, and `GetChannel` shows the current close. |
+| leads | A36, second part | a settled breach's events are lost at a restart | fixed | Earlier: `gateway/breach_events_lost` passes. |
+| leads | M34, permits | deferred openings take all step permits | fixed | Reproduced on a gateway with 4,150 openings above the budget. `deferred_step_releases_its_permit_and_continues`; the long run is not in CI. |
+| leads | M34, starting voter | reported steps exceed its budget | no fix is possible | By reading. After a rollback it may have voted for any reported step, and only one honest reporter need have it, so skipping one allows a second vote. It takes a hostile node and a lying voter. |
+| leads | M36 | a link below 175 kbit/s counts as silent | fixed | `link_of_80_kbit_per_s_is_not_silent_during_a_large_frame`, with real TLS; no cluster ran at that rate. Dropping the peers without a quorum is promise B13. |
+| leads | M40 | a delayed force close is logged for closed channels | fixed | `node/closed_channel_is_logged_as_delayed`. |
+| leads | M40 | "Transaction not in mempool"; forwards that end on chain are not counted | refuted | By reading: a block between two calls of `bump_funding` gives that text, and the call is repeated. docs/monitoring.md defines the counter without those forwards. |
+| leads | Second tests: record 3 | a close at a deadline sends no `error` | fixed | `node/deadline_close_sends_no_error`. |
+| leads | The gateway and rotation 1 | a lagging bitcoind refuses valid evidence | fixed | `gateway/lagging_ledger_refuses_evidence`. |
+| leads | The gateway and rotation 2 | `GetChannel` fails on a retired slot that the peer closed | refuted | On the programs, it returned the closing transaction at depth 3. |
+| leads | The gateway and rotation 3 | an unoffered payment part cannot be removed | refuted | On the programs, `remove_part` is refused, which keeps a paid hash from being paid again. The sibling's `htlc_fulfilled` finishes the payment, and `remove_payment` succeeds. |
+| leads | The gateway and rotation 4 | a standby accepts a replay that omits updates | no fix is possible | Reproduced. After the revocation, one commitment with two additions and two with one each can leave the same HTLCs, and only the lost note tells them apart. The signatures must fit the held commitment, and the call changes nothing. |
+| leads | The operator's tools 8 | `audit` drops a duplicate directory | fixed | Earlier: `the_audit_reads_running_and_stopped_voters_and_fails_on_a_released_secret`. |
+| leads | README, suspected | `--colluders all` takes a forged dispute for a real one | refuted | The audit reads only certified points, and with K-1 colluders no forged dispute is certified: `every_honest_device_refuses_each_forged_point` includes `FalseDisputes`. By reading, only K faulty voters can store one. |
+| leads | record3 lead 2 | a mutual close becomes a force close after a restart and a reorganization | fixed | `node/reestablish_fails_shallow_mutual_close`: no `error` below `confirmation_depth`. |
+| leads | record3 lead 3 | a forward clock step blocks payments for a day | not tried | By reading, it holds, and the node's clock alone suffices: `check_charge` raises `min_time_s` by it. That floor must not fall, or a hostile node could drop charges. Bounding the node's time by the K-th highest voter's would fix a step of the node's clock; it was not built. |
+| ledger | connectors find | failing `sendrawtransaction` blocks packages | fixed | `onchain/failing_sendrawtransaction_blocks_packages`, and `*_method_blocks_no_claim_*` for 13 methods that fail or hang. |
+| ledger | connectors find | a close below an unknown mempool minimum never rises | fixed | `onchain/claim_below_mempool_minimum_never_rises`; for keyed anchors, `keyed_anchor_commitment_below_an_unknown_minimum_gets_a_child`. |
+| ledger | connectors find | HTLC transactions and a funding's child are not announced again | fixed | `onchain/htlc_transaction_is_never_announced_again` and `onchain/funding_child_is_never_announced_again`. |
+| ledger | connectors find | one failed call reads the whole mempool | fixed | `onchain/one_failed_call_reads_whole_mempool` and `large_mempool_is_read_once_and_delays_no_caller`. |
+| ledger | connectors lead | a rejected batch of HTLC transactions is not split | fixed | `hidden_conflict_delays_no_other_htlc_transaction_of_its_batch`. |
+| ledger | connectors lead | a hanging `getrawtransaction` costs each pass 30 s | fixed | `hanging_transaction_read_delays_only_its_first_caller` and `hanging_method_blocks_no_claim_on_our_commitment`, which also showed it for `gettxout` and `sendrawtransaction`. |
+| ledger | connectors lead | 4 MiB of amendments block the replacement of a key | fixed | `consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys`. The list stays finite: the reserve holds over 100 replacements. |
+| payouts | README 11 | the advice after a spent transfer takes the amount twice | fixed | `operator/spent_transfer_drains_reserve_twice`. The message names the transferred amount; the conflict itself remains possible. |
+| payouts | Second tests: reserve | the console hides the transfer | fixed | `console_shows_the_transfer_of_a_withdrawal_from_the_reserve`. |
+| payouts | README 7 | a hash older than 8,192 parts is paid again | fixed | A filter of evicted hashes: `host_that_missed_an_evicted_record_does_not_pay_its_hash_again`. A hostile node can still remove a record, as before. |
+| payouts | M8 | every refused withdrawal exits with 3 | fixed | 1 if all N devices deny a signature. Both tests expect 1 again; `refusal_is_pending_unless_every_device_denies_an_earlier_signature`. |
+| payouts | M8 | a command that reaches no node says "accepted" | fixed | `command_that_reaches_no_node_says_that_it_sent_nothing`. `pay` still exits with 3, because an earlier run may have paid. |
+| payouts | tests | the lost unknown-outcome assertion; the device helper that accepts 0 or 3 | fixed | `part_with_an_unknown_outcome_needs_an_approval`; `run_key_generation` requires 0 exactly if the manifest is installed, and otherwise 3. |
+| payouts | payouts | a node lost between a funding's broadcast and its step | refuted | By reading: the inputs and the fee are certified before the broadcast, so a standby continues (`onchain/lost_log_forgets_funding` passes). The lost step only lets a force close cancel the funding, which loses nothing. |
+| payouts | payouts | a gateway's funding after 2,016 blocks | fixed | `gateway/timed_out_funding_is_broadcast`. |
+| payouts | payouts | a failed hash older than 1,536 failures | no fix is possible | By reading: the answer is 3, and an approval or a new hash pays. Failures are unbounded and a state is not; a filter of them would take a paid part for a failed one. A higher limit was not tried. |
+| payouts | payouts | a hostile node's `SetFundingTerms` delays withdrawals | fixed | A force close now frees the inputs, and `withdraw` names the funding: `onchain/refused_funding_blocks_withdrawal`, `gateway/force_close_keeps_funding_inputs`. Both use honest terms. Until that close the delay remains. |
+| payouts | Closes and fundings 1, 3 | `withdraw` without the node and `SignFunding` ignore reservations | fixed | Earlier: `onchain/withdrawal_double_spends_evicted_funding` and `gateway/sign_funding_ignores_reservation` pass. |
+| payouts | Closes and fundings 4; Second tests: connectors | the gateway frees inputs at depth 1 | fixed | `gateway/reorganization_frees_funding_inputs`. |
+| payouts | Closes and fundings 5 | `is_kept` stores no close request | refuted | By reading: docs/node.md says that `--force` keeps such a mutual close. The channel has no HTLC and no deadline, and a restarted node continues the close. |
+| payouts | Second tests: connectors | `BroadcastFunding` on a retired slot | fixed, without a test | By reading: `Wallet::check_fundable` refuses it. |
+| payouts | Second tests: record 1 | two fundings never confirmed | fixed | Earlier, for both suspected causes: `onchain/lost_log_forgets_funding`, `onchain/withdrawal_double_spends_evicted_funding`. The run was not repeated. |
+| payouts | Second tests: record 2 | closed channels are listed as `closing` or `ready` | fixed | `node/closed_channel_is_listed_as_open`, for a search of up to 10 s. |
+| payouts | Second tests: record 7 | `pay` waits for a part on a closed channel | refuted | By reading: the peer can claim until the output is spent, as docs/node.md says. |
+| payouts | Second tests: record 8 | `submit` exits with 3; `pay` with 0 without a part | refuted | In the run's record, each `submit` had 2 to 4 of 5 confirmations. The printed preimage hashes to be4878a237dd, and only the second part was live. |
+| payouts | Second tests: operator 1 | no lag and copy progress of a dialing voter | fixed | `operator/status_omits_dialing_voter`. A gateway does not relay them. |
+| payouts | Second tests: operator 5 | a removed approval's hash is paid again | fixed | Earlier: the payment records; `node/lost_history_pays_twice` passes. |
+| payouts | Claims and payouts | exit 1 although an evicted part can confirm | fixed | Earlier: `check_conflicts` counts an unspent part as pending; `operator/conflicting_withdrawal_stays_pending` passes. |
+| payouts | README, suspected | `status` misses a stalled table | fixed | `operator/status_misses_stalled_table`, for refusals. The 10 s timeout has no test. |
+| payouts | README, suspected | `status` misses a gateway's refusals | fixed | `gateway/status_misses_gateway_refusals`. |
+| payouts | README, suspected; G10 | a refused call leaves a write-off charged | fixed | `gateway/refused_update_charges_write_off`. Concurrent calls on two slots with several write-offs can still get a part of their charges. |
+| payouts | tests | payments in closed.rs | unit test only | `resumed_payment_fails_only_once_its_closed_channel_is_resolved`. A process test did not reach the branch, probably because the node certified `CancelTicket` first. |
+| payouts | tests | `check_transaction`; announcing a funding again | fixed | `plan_must_have_the_inputs_and_the_fee_of_its_transaction`; `onchain/lost_funding_relay_is_never_repeated`, which fails on 5aad9f0. |
+| payouts | Third tests: connectors | one ledger error abandons a funding | fixed | `onchain/one_ledger_error_abandons_funding`. |
+| payouts | Third tests: connectors | `start_payment` ignores a failure marker for an unknown part | not tried | By reading it is true, and errs toward exit status 3. |
+| payouts | Third tests: connectors | two parts on a closed channel count as fulfilled by hash | not tried | By reading it is true: `pay` exits with 0 once the peer reveals the preimage, although it may claim only one part. Nothing is paid twice. It has no test. |
+| payouts | Third tests: connectors | one failed estimate bumps a funding to 20 sat/vB | not tried | By reading it is true, within `max_funding_fee_sat`. It has no test. |
+| payouts | new | a fresh withdrawal is refused as dated one second ahead | fixed | A regression of f1f1f242. By reading, the coordinator's clock lags by its start-up time; only devices check now: `only_the_devices_refuse_a_withdrawal_before_the_time_of_its_proposal`. The race was not reproduced. |
+| receipts | README 9 | lagging voters fail a claimed forward back | fixed | `claimed_forward_is_not_failed_back_by_voters_that_lag_a_contest_delay`, `fail_back_on_an_idle_ledger_waits_for_the_next_block`, `fail_back_is_not_proposed_while_the_tips_of_the_voters_are_too_old`. They run real voters in one process, not the programs. |
+| receipts | README, suspected | a watchtower learns a preimage under two blocks before the expiry | fixed | Reproduced with a real watchtower for a forward that was paid before its channel closed: `watchtower_counts_the_stake_of_a_forward_that_was_paid_before_its_channel_closed`. By reading, what still does not count is a fulfillment whose confirmed commitment has an output of that amount, until the peer claims it, and an unrecorded preimage of a payment. |
+| receipts | receipts retest, lead 1 | a recovery counts a failed part as finished | fixed | `node/recovery_claims_rest_of_failed_receipt`. |
+| receipts | receipts retest, lead 1 | a recovery claims one block before an expiry | fixed | `node/recovery_claims_receipt_too_late`. |
+| receipts | receipts retest, lead 2 | an unknown or lagging record height counts as timely | no fix is possible | By reading. A voter without a current view cannot date a record. Counting it as late fails parts whose preimage a claim has shown, and refusing it fails a watchtower's whole read. It needs an outage between `confirm_epoch` and the write; the same outage right after the write has the same result with true heights (README 4, remainder). |
+| receipts | receipts retest, lead 3 | the memory budget refuses a receipt | fixed | `multi_part_receipt_is_admitted_above_the_budget_for_a_small_funded_channel`. A channel above 32 KiB still waits, as I2 says. |
+| receipts | receipts retest, lead 4 | no ciphertext for an added watchtower | fixed | `node/added_watchtower_cannot_read_receipt`. |
+| receipts | receipts retest, lead 5 | the gateway ignores a failed `record_receipt` | refuted | By reading, after the fix of lead 3. The receipt precedes the preimages on each link, and the call succeeds only once all parts are recorded. A split needs a channel above 32 KiB, an exceeded budget, and a crash between two requests that are sent together. |
+| receipts | receipts retest, lead 7 | the outdated `fail_claimed_forward` | fixed | Its comment and name; no behaviour. |
+| receipts | Second tests: operator 6 | nothing copies receipts to a wiped voter | refuted | Restart reports do: `receipt_survives_restarts_and_rolling_wipes_and_two_lying_voters_cannot_alter_it`, rerun. |
+| receipts | Second tests: operator 6 | nothing copies offer statements to a wiped voter | fixed | `statements_survive_rolling_wipes_and_then_the_loss_of_the_log`. |
+| receipts | Invoices and statements 4 | a standby's invoice stays open | fixed | An earlier fix, now tested: `invoice_that_is_paid_by_a_receipt_of_the_voters_refuses_a_second_payment`. By reading, a copy that predates a payment which has finished still accepts a second one. |
+| receipts | Second tests: record 5 | a restart resets a part's 60 s | refuted | As a loss, by reading; the behaviour is real and unchanged. No process knows an earlier one's arrival times, no preimage leaves, and the part still fails 19 blocks before its expiry. |
+| receipts | README, suspected | a restarted gateway forgets parts without an allowance | fixed | `gateway/gateway_restart_forgets_trimmed_part`. |
+| receipts | connectors3 | a restarted gateway accepts an unrequested HTLC | fixed | `gateway/gateway_restart_accepts_unrequested_htlc`. |
+| receipts | connectors3, lead | accepted parts keep an HTLC that is routed later | fixed | By reading and without a test: a routed HTLC is no part. |
+| receipts | connectors3 | a new node key splits a receipt | fixed | `node/new_node_key_splits_receipt`, `reader_does_not_complete_a_disclosure_after_a_part_has_failed`. By reading, if fewer than K voters report the receipt, the node still fails its parts at once. |
+| receipts | README 18 | an absent forward waits for an identical output | fixed | `route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth`; `route_of_a_forward_that_only_the_version_of_a_ballot_has_stays` for the converse. |
+| receipts | README 20 | a spent funding outpoint causes a long search | open | Fixed for peers: `gateway/spent_funding_outpoint_is_accepted`. A hostile node or a failed look-up still causes it: `foreign_funding_outpoint_causes_no_long_search` is expected to fail. |
+| receipts | README, suspected | a timed-out receipt whose preimage a minority has | fixed | `node/undetermined_receipt_outlasts_expiry`. Each part fails one block before its expiry. |
+| receipts | Second tests: receipts, table | `timed_out_receipt_is_released` with a live watchtower | fixed | The new case `node/live_watchtower_settles_interrupted_receipt`. |
+| receipts | Second tests: receipts, table | `receipt_harness` | fixed | It now requires that no device has the preimage while both peers are offline. `node/disclosure_without_quorum` mines block by block. |
+| receipts | Second tests: receipts, table | `node/receipts.rs` | fixed | 3052b820 restored the 19 blocks with a live watchtower. `released_receipt_within_19_blocks_of_an_expiry_fulfills_all_parts` is new. |
+| receipts | CI | three flaky receipt tests | fixed | Two races in the tests, found by reading and not reproduced; 3052b820 fixed the third. All passed at a load average above 100 on 32 cores. |
+| recovery | operator3 find | one restored device blocks the plan | fixed | The case `restored_device_blocks_plan`, which also requires the payout beside an omitted channel. The omission for a refused state, and a payout that fails alone, have no test. |
+| recovery | operator3 find | `sweep` waits for an underpaying funding or withdrawal | fixed | The case `sweep_waits_for_underpaying_spend`. An underpaying withdrawal without change is still awaited, now with a warning (by reading): replacing it would leave its recipient unpaid. |
+| recovery | operator3 find | a second recovery omits a claimed receipt | fixed | The case `second_recovery_omits_claimed_receipt`, and its `unconfirmed` variant. The node and the watchtower share that code; only the recovery was run. |
+| recovery | operator3 lead 1 | outputs above their fee are left behind | fixed | The case `sweep_omits_small_outputs`. |
+| recovery | operator3 lead 2 | one part is lost with records of format 4 | fixed | By reading: the resolver's rule for our own claims needs no receipt. That fuzz seed was not run again. |
+| recovery | operator3 lead 3 | a restored device and lagging others lose HTLCs | no fix is possible | By reading: an HTLC's script needs the peer's point for that commitment. The resolver already tries each point and HTLC that a device has, and a later point cannot be derived. P7 needs K devices with their own disks. |
+| recovery | operator3 lead 4 | a voter starts without `FORMAT` or `history/index.db` | refuted | Deleted each on a device after 15 forwards. Within 25 s the index had the same rows as before, byte for byte; the device without `FORMAT` kept its rows. |
+| recovery | operator3 lead 5 | a released preimage is never withdrawn | fixed | The case `recovery_keeps_expired_receipt`. |
+| recovery | operator3 lead 6 | an underpaying mutual close counts as abandoned | fixed | The case `sweep_abandons_underpaying_mutual_close`. |
+| recovery | README 15 | two sets of devices are bound to different versions | open | Not built. The channel no longer delays the wallet's payout. A fix needs two new rules: accept a version on the first plan's K approvals, and release a binding under which no share was given. The first would let a replaced liar cause two sessions on one nonce. `second_recovery_binds_an_unconfirmed_version_despite_a_close_vote` is expected to fail. |
+| recovery | The operator's tools 1 | `sweep` abandons channels above the feerate cap | fixed | Earlier; `sweep_abandons_channel_above_feerate_cap` passes. The same wrong answer beside a mutual close is operator3 lead 6. |
+| recovery | Second tests: operator 4 | intact devices search 1,000,000 slots | fixed | Earlier; `running_sweep_blames_honest_devices` passes without `--slot-count`. |
+| recovery | Second tests: operator 7 | a swept uncertified channel counts as unfunded | fixed | Earlier; `recovery_misses_uncertified_channel` passes. Without `txindex`, a later run still advises a repetition (by reading). |
+| recovery | Recovery and slow links 4 | `read_pending_holds` has no deadline | fixed | Earlier; by reading, one deadline covers the read, and only valid holds are kept. Its test is `endless_pages_of_a_source_voter_time_out`. |
+| recovery | missing test | a recovery's import of reserve outputs | fixed | The case `recovery_imports_reserve_outputs`. It fails with the import removed. |
+| recovery | missing test | `upgrade_hides_lost_state` without `--slot-count` | fixed | It now searches all slots, with `max_slot_count = 17000` (two batches). With the default million it had not ended after 120 s in a debug build. |
+| rotation | find | `abort` exits with 0 after a switch | fixed | `rotation/abort_succeeds_after_switch`. |
+| rotation | find | a signed replacement restores a stale drain | fixed | `rotation/signed_replacement_restores_stale_drain`. |
+| rotation | find | valid votes are reported as invalid | fixed | `rotation/valid_votes_reported_invalid`. |
+| rotation | README 16 | a step or ballot on a ready, unfunded channel | fixed, except for the next row | `rotation::unfunded_channel` on real voters, and four tests in `scripted::rotation`. The model lacks this rule. |
+| rotation | README 16, rest | a ballot after a close with a partly revoked commitment; a first commitment in flight, with witnesses but no update quorum | open | Retiring either could leave a later funding without a close. Expected failures: `close_of_a_partly_revoked_commitment_on_an_unfunded_channel_does_not_block_a_rotation`, `first_commitment_in_flight_does_not_block_two_replacements_with_one_witness`. |
+| rotation | Suspicion | a switch back after a standby's rotation stalls forwards | fixed | Reproduced 2 of 2: the node loaded a table state whose certificate was void. `rotation/void_table_state_stalls_standby`. |
+| rotation | Suspicion | two relay races of abort and switch with mixed results | fixed | The voters agreed. The script ran `abort` on a voter whose `switch` then completed, and got status 0: the first row. On the fixed programs the script stops at that `abort`, with status 1. |
+| rotation | Second tests: rotation, 1 | a watchtower's write between two `switch` commands forces an abort | refuted as a stall | By reading: the refusal keeps the replacement from missing that record, and names a remedy. It now asks for an abort only if a voter that continues has signed. |
+| rotation | Second tests: rotation, 2 | a sealed voter cannot republish `.records` | fixed | `rotation/lost_exchange_files_block_switch`. |
+| rotation | Second tests: rotation, 3 | a partly copied `.vote` is not read again | fixed | The same case. |
+| rotation | Second tests: rotation, 4 | `inherited.bin` is not deleted | fixed for an abort, without a test | By reading: after a completed rotation it stays, with mode 0600 beside the store that had the same records, and is adopted only by a voter that has lost its state. |
+| rotation | Second tests: record 4 | `drain --wait` never exits, and the node stays paused | fixed | `rotation/failed_switch_keeps_node_paused`. The drain's new timeout of five minutes has no test. `join --wait` still waits: it pauses nothing, and serves the next attempt. |
+| rotation | Second tests: settings | a replacement starts with a zero fee count | no fix is possible | By reading: the count matters when a device signs with K-1 liars, and then no other honest voter knows of the fee. A replacement that started at the limit would let K-1 silent devices block closes that the wallet pays for. docs/security.md has the bound. |
+| rotation | The operator's tools 7 | `setup keygen` exits with 0 while it waits | fixed | Earlier: `encrypted_device_is_set_up_verified_backed_up_and_restored`. |
+| rotation | The gateway and rotation, last | a repeated `setup init` ignores other options | fixed | Earlier: `repeated_initialization_refuses_other_options`. Checked on the program with another `--listen` and `--ledger-url`. |
+| rotation | README 17, first | a moved table inherits an oversized allowance | open | Nothing was built; `moved-table-cannot-take-over.md` rejects four options. Expected failure: `moved_table_takes_over_without_an_oversized_allowance`. |
+| rotation | README 17, second | a table that was left unconfirmed cannot take over | fixed | `table_that_was_left_unconfirmed_takes_over_after_a_move_back`, `table_that_was_left_unconfirmed_inherits_a_live_htlc_after_a_move_back`. |
+| rotation | README 10, one fault | one failed voter leaves the others sealed without witnesses | fixed from K = 3 on | `four_sealed_devices_abort_and_replace_the_fifth_without_witnesses`, `three_commits_complete_no_manifest_without_witnesses`, and the model. |
+| rotation | README 10, more faults | two faults at 3-of-5, or one at 2-of-3 | open | No rule for deciding survives more than (M-K)/2 silent voters; `rotation_split_vote.md` has the argument. Closes by sealed voters were not built. Expected failure: `permanent_failure_of_two_voters_leaves_no_voter_sealed_without_witnesses`. |
+| rotation | Issue 29, item 3 | a kill at each write | refuted | `switch` with 0 and 2 witnesses, and `abort`, were killed at successive renames and syncs, 240 times in all, and repeated. Each rotation ended, and the node forwarded. Other commands were not run this way. |
+| rotation | Tests | the model's cases (3, 9) and (4, 10) | fixed | `three_of_nine_has_one_decision_and_no_split_without_faults`, `four_of_ten_has_one_decision_and_no_split_without_faults`. With K-1 liars they were still checked. |
+| rotation | Tests | final-vote assertions | fixed | Votes are no longer final, so `withheld_signature_cannot_split_the_devices_between_the_rosters` asserts that `abort` changes no vote and erases no key, and `abort_on_three_voters_and_commit_on_three_others_still_completes` that the three sign no commit before the decision. Neither assertion was seen to fail. |
+| rotation | rotation lead 3 | the log after a stopped drain | fixed | `node_resumes_under_a_new_epoch_if_its_drain_is_killed` now checks the text. |
+| steps | CI | `bench` reports that the voters have 3 HTLCs and the peer 4 | fixed | The checker was wrong: a fail-back followed its last snapshot of the peer. 14 of 31 runs on four busy cores failed before, and 0 of 32 after. Test: `update_after_the_settled_snapshot_is_in_the_final_snapshot`. |
+| steps | README 6 | earlier votes restore older limits | fixed | They count only for 20 s after a voter records the amendment, and a `submit` that misses a voter waits that out: `one_honest_voter_without_an_amendment_restores_no_older_limit`, `grace_period_is_not_renewed_by_a_repetition_a_later_amendment_or_a_restart`. The library's `Client::submit_approval` does not wait. |
+| steps | README 13 | a process's first step is refused after its decision | fixed | A step without effect takes the decision: `refused_fail_back_with_a_decision_is_withdrawn`. |
+| steps | README 13 | an earlier process's step turns invalid between its check and its votes | open | By reasoning, withdrawing a decision lets a hostile node add up the votes of two decisions; no such rule was modelled. Expected failure: `resumed_fail_back_that_turns_invalid_after_its_check_is_withdrawn`. |
+| steps | README 13 | an invalid step has K votes | no fix is possible | K-1 hidden votes may have certified it, so it cannot be withdrawn. After an amendment it can be finished, now only for 20 s; lists of pending steps in the submission would lift that limit, and were not built. Expected failure: `outdated_step_with_k_votes_blocks_no_slot_after_the_grace_period`. |
+| steps | README 12 | a wrong term while K-1 devices are down | no fix is possible | By reading: only the liar has the group's key, P8 requires updates during K-1 crashes, and without that term K-1 devices know the secret. It takes K faults. |
+| steps | README 14 | uncopied statements and a lost signer | open | By reading, 2K-1 voters need evidence before the offer leaves: from another round, or from their own sign checks, with which one stale view beside K-1 failures stops forwards. Nothing was built. Expected failure: `uncopied_statements_survive_the_loss_of_the_log_and_of_a_signer`. |
+| steps | README 21 | the audit misses a hidden merged step | open | By reading, honest devices have the same logs after a step with invalid peer signatures, so a fix needs a new log entry and a replay of the step. Nothing was built. Expected failure: `signature_after_a_quorum_of_merged_votes_is_reported_without_their_certificate`. |
+| steps | tests | two seed mutations also remove `expired_forward` | fixed | Their scenarios put every honest view back during the offer. `mutations::tip_age` and `mutations::no_route_deadline` each find their loss alone. |
+| steps | tests | `certify_history` and 0095d272 have no test | fixed | Format 4's resumption requires the voters' record of the stored payment, and `returning_voter_receives_the_missed_steps_and_not_the_payment_records` is new. Both failed with the code removed. |
+| steps | record, new | an avoided device and two paused ones stop updates | fixed | `lost_closing_nonce_avoids_its_device_only_for_closing_nonces`, `distrusted_device_signs_before_silent_ones`. The finder's timed script passes, and was not added. |
+| steps | record, new | restarts after an amendment spread an overtaken step | fixed | `gateway/restart_spreads_overtaken_step`, `outdated_step_with_one_vote_is_withdrawn_after_restarts`. |
+| steps | record, new | restarts before the amendment spread such a step | open | It needs promises that omit adopted locks, and a change of the ballot model; nothing was built. Expected failure: `step_that_restarts_have_spread_before_an_amendment_is_withdrawn`. |
+| fees retest | fees3 1 | a capped close blocks a later, larger forward | fixed for a pending forward; open for one signed afterwards | `onchain/capped_close_blocks_later_forward`, `capped_closes_block_both_outputs` and `decoy_close_blocks_pending_forward` failed before. `decoy_close_blocks_subsequent_forward` is expected to fail. So is `overstated_estimate_limits_large_close`, which passed before: it is the fix's cost. |
+| fees retest | fees3 2 | a limited close blocks small forwards | fixed | `onchain/limited_close_blocks_small_forwards` |
+| fees retest | fees3 3 | closes split below an accurate estimate | fixed | `onchain/closes_split_below_accurate_estimate`. With a higher estimate, `capped_claims_outnumber_outputs` fails before and after, and is expected to. |
+| fees retest | fees3 4 | no bump while `getrawtransaction` fails | fixed | `onchain/failing_getrawtransaction_blocks_bump` and `failing_getrawtransaction_hides_holder` |
+| fees retest | fees3 5 | `suspend` refused from 3 MiB of amendments | fixed | `consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys`. The six-minute script was neither ported nor rerun. |
+| fees retest | fees3 lead 1 | a fresh withdrawal approval is refused | fixed | By 132e2818: seen in four of six runs before it, and in none of about 60 after. |
+| fees retest | fees3 leads 2 to 5 | stale priorities, last-block claims, overpayment, scenarios not run | not tried | Only two and three closes with near expiries were rerun, and passed. |
+| fees retest | fees3 | a split of the reserve in advance | not tried | By reading: devices sign no such transaction. |
+| payouts retest | find | an interrupted run pays a withdrawal that exited with 1 | fixed | `operator/stalled_run_pays_refused_withdrawal`. The devices' denial is deleted. |
+| payouts retest | find | a lost reply reports a withdrawal as unsent | fixed | `operator/lost_reply_reports_withdrawal_as_unsent`. |
+| payouts retest | find | a clock that is behind denies a signature | fixed | `operator/clock_behind_denies_signature`. |
+| payouts retest | CI | five failures of `commands::withdrawal` under load | fixed | By reading, as the log has no messages: the check of the proposal's time, the 2 s timeout and the wait for seven voters are deleted. The module passed twice, at load averages above 130. |
+| payouts retest | new | the same inference in the gateway: an expired withdrawal gives FAILED_PRECONDITION | fixed | By reading; it has no test. It gives UNAVAILABLE, as the command exits with 3. |
+| payouts retest | new | the same inference in fundings: a lost reply gives FAILED_PRECONDITION | fixed | `gateway/lost_reply_reports_funding_as_refused`. |
+| payouts retest | new | the same inference in `pay` | refuted | By reading: status 1 rests on certified failures, a concurrent run gives 3, and an older host is fenced. |
+| payouts retest | find | an unclaimed part counts as paid | fixed | `operator/unclaimed_part_counts_as_paid`, also after a restart and on a standby. Parts with equal outputs by reading only. |
+| payouts retest | new | a part without an output counts as paid after another's off-chain fulfillment on its channel | not tried | By reading; it has no test. A pending step's fulfillment is not matched to its ticket. |
+| payouts retest | find | a partial eviction fails a paid payment | fixed | `operator/evicted_part_fails_paid_payment`. |
+| payouts retest | lead | an evicted approved part with an unknown outcome is paid again | fixed | Reproduced: `operator/evicted_unknown_part_is_paid_again`. |
+| payouts retest | lead | one failed estimate raises a funding's fee | fixed | Reproduced, also for a withdrawal: `onchain/failed_estimate_raises_fees`. A mutual close's replacement by reading. The commitment feerate and `is_viable_mutual_close` still use the fallback. |
+| payouts retest | lead | concurrent refused gateway calls keep write-offs charged | fixed | Reproduced in 14 of 20 runs: `gateway/concurrent_refusals_charge_write_offs`. |
+| payouts retest | lead | a concurrent run with another estimate exits with 1 | fixed | By reading: no refusal exits with 1 any more. |
+| payouts retest | lead | `start_payment` ignores the voters' failure marker for an unknown part | not tried | It gives 3 until an approval overrides it. |
+| payouts retest | lead | an imported pending part without a channel is never resumed | not tried | |
+| payouts retest | lead | a table with only unchecked steps counts as stalled | not tried | |
+| receipts retest | find | A rebuilt voter completes a failed receipt | fixed | `node/wiped_voter_completes_failed_receipt` and its `_on_ledger` variant fail before the fix and pass with it. |
+| receipts retest | find | An undetermined receipt splits | fixed | `node/undetermined_receipt_splits`; `node/complete_record_outlives_part` covers a part that times out instead. |
+| receipts retest | find | A failover revives a refused payment | fixed | `gateway/gateway_failover_revives_refused_payment`. |
+| receipts retest | lead | `undetermined_receipt_outlasts_expiry` split under load | fixed | A finished part's bare record counted as a disclosure: `record_of_a_part_that_fails_during_the_read_is_no_disclosure`. The case then passed 10 of 10 runs. |
+| receipts retest | lead | An accepted receipt replaces a released one | fixed | `accepted_receipt_does_not_replace_a_released_one`. |
+| receipts retest | lead | A new key's node ignores a receipt with two reporters | not tried | |
+| receipts retest | lead | A recovery claims the rest of a completely recorded receipt | fixed | `complete_record_is_withheld_after_a_part_has_failed` checks the recovery's listing; no whole recovery was run for it. |
+| receipts retest | lead | A part that the second check refuses stays accepted | fixed | By reading: `refuse_payment` marks it. No test. |
+| receipts retest | lead | `record_payment_part` outlasts a lost quorum | fixed | By reading: it runs in `run_while_available`. No test. |
+| receipts retest | lead | No watchtower decrypts a replaced key's receipt | not tried | |
+| receipts retest | lead | The simulator lost two false outpoints | fixed | `quick_seeds_keep_every_promise` now requires an opened channel on each of the five distinct outpoints. |
+| receipts retest | lead | `interrupt_release` accepts extra holders | fixed | It requires the exact set; its 22 cases and their controls pass. Its sleeps and its 3 s `require_never` remain. |
+| receipts retest | lead | `undetermined_receipt_outlasts_expiry` can pass vacuously | fixed | It waits for both failures instead of 2 s. |
+| receipts retest | lead | `new_node_key_splits_receipt` omits the failed part's claim, and waits 6 s | not tried | `node/wiped_voter_completes_failed_receipt_on_ledger` covers that claim with an unchanged key. |
+| receipts retest | lead | `stop_with_two_parts` no longer leaves certificates undelivered | not tried | |
+| receipts retest | lead | The `misfunding.rs` helper resets the ledger's behavior | not tried | |
+| rotation retest | find | second rotation forgets a close limit | fixed | `rotation/second_rotation_forgets_close_limit` and `three_rotations_and_recovery` fail on the earlier programs, and pass. |
+| rotation retest | find | second rotation reactivates a retired slot, and drops step limits | fixed | `rotation/second_rotation_reactivates_retired_slot`. One run each outside CI showed a second rotation's step limit under roster 1, and a first one's kept. |
+| rotation retest | find | rotated cluster rejects a close certificate | fixed | `rotation/rotated_cluster_rejects_close_certificate`. |
+| rotation retest | task | a stripped manifest in recovery, audit, consoles, backups or coordinators | refuted | By reading, each loads a complete manifest. `ManifestFile` now has no Borsh encoding that could drop the lineage. |
+| rotation retest | task | clusters that 5aad9f0 has rotated | refuted | No fault in three runs outside CI: one or two rotations and a backup by 5aad9f0, then a restore and two more rotations. In two runs 5aad9f0 wrote `parent.bin` and `plan.bin` of the first of those. |
+| rotation retest | lead | no refusal for a stale `node.drain` | fixed | `rotation/stale_drain_is_not_refused`. |
+| rotation retest | lead | no refusal for a wrong share | refuted | By reading, it is needed: the remedy, other `--carriers`, uses the same drain. The pause ends after five minutes. |
+| rotation retest | lead | a `--replace` that changes one voter's carriers stalls all | fixed | `rotation/differing_replace_keeps_node_paused`. |
+| rotation retest | lead | a crash or a stale view changes a published seal | fixed | `rotation/crash_changes_published_seal` covers the crash. A stale view takes the same code, by reading. |
+| rotation retest | lead | `recover status` shows commitment 0 where the limit is commitment 1 | not tried | By reading, the field is the highest certified commitment, and `force_close` uses the limit's certificate. An HTLC in that commitment was not run. |
+| rotation retest | lead | close limits with lagging bitcoinds; the move back of a table, a lost nonce, liars, the peer's broadcast of the dropped step | not tried | Nothing was run. |
+| rotation retest | lead | the unconfirmed case of `unfinished_opening_step_on_which_funds_*` | fixed | `step_past_ready_with_an_unconfirmed_funding_leaves_only_a_close` asserts the limit, the refusal of the step after the funding confirms, and the close. |
+| rotation retest | lead | outages end an amendment's 20 s period, and docs/policy.md omits that | not tried | It is not part of the rotation. |
+| rotation retest | lead | outdated known issues in the README | not tried | The README is updated separately. |

@@ -61,3 +61,10 @@ class Payer:
         self.cluster.start_node(name)
         require_true(self.cluster.wait_until_ready(), "the node did not start")
         require_true(wait_until(lambda: self.peers.usable.issuperset(self.channels)), "no usable channel")
+
+        def is_usable_on_node():
+            summaries = list_channels(self.cluster)
+            return all(summaries[channel.hex()]["is_usable"] for channel in self.channels)
+
+        # The peer can finish the reestablishment first, and the node refuses payments until it has too.
+        require_true(wait_until(is_usable_on_node), "the node lists a channel as unusable")

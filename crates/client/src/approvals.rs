@@ -7,8 +7,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
-    Act, Approval, Attested, Cluster, PAYMENT_SLOT, RecoveryPlan, Report, ReportRequest, Request,
-    Response, Rule, Settings, TableSlots, Violation, VoterIndex, VoterStatus,
+    Act, Approval, Attested, Cluster, Missing, PAYMENT_SLOT, RecoveryPlan, Report, ReportRequest,
+    Request, Response, Rule, Settings, TableSlots, Violation, VoterIndex, VoterStatus,
     find_node_key_version, find_replacement_amendments, list_recorded_amendments,
 };
 use tokio::time::Instant;
@@ -103,6 +103,12 @@ impl Client {
     /// Returns the latest known settings.
     pub fn get_settings(&self) -> Arc<Settings> {
         self.shared.approvals.read().get_latest().clone()
+    }
+
+    /// Returns the settings of `version`, which is at most the latest known one.
+    pub(crate) fn get_settings_of_version(&self, version: u32) -> Result<Arc<Settings>, Missing> {
+        let approvals = self.shared.approvals.read();
+        (approvals.versions.get(version as usize).cloned()).ok_or(Missing::Settings(version))
     }
 
     /// Returns the slots that can have an allowance table.

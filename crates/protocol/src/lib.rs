@@ -71,6 +71,7 @@ pub use refusal::*;
 pub use rotation::*;
 pub use rule::*;
 pub use settings::*;
+pub use settings_version::check_funded_terms;
 pub use sign_checks::*;
 pub use size::*;
 pub use state::*;

@@ -116,7 +116,7 @@ fn check_table_version(
 }
 
 /// Checks the channels that `request` funds. A colluding peer asks for no signature on its commitment 0.
-pub(crate) fn check_funded_terms(
+pub fn check_funded_terms(
     request: &SpendRequest,
     validation_context: &ValidationContext,
     get_settings: impl Fn(u32) -> Result<Arc<Settings>, Missing>,

@@ -6,43 +6,39 @@ The gateway is paused during an amendment, so its own checks pass. In the contro
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
-from peer import NODE
+from unfunded_channel import UnfundedChannel
+
+MAX_ATTEMPT_COUNT = 5
+LIMIT = "max_funding_fee_sat=500"
 
 
-class UnfundedChannel(GatewayChannel):
-    """Stops before SignFunding."""
-
-    def __init__(self, cluster):
-        try:
-            super().__init__(cluster, NODE)
-        except StopIteration:
-            pass
-
-    def call_slot(self, method, **fields):
-        if method == "SignFunding":
-            raise StopIteration
-        return super().call_slot(method, **fields)
+def sign_during_amendment(cluster, request):
+    """Returns the status and details of a SignFunding call that is sent while the gateway is paused."""
+    proposal = cluster.approve_act("limits", LIMIT)
+    with ThreadPoolExecutor(1) as executor:
+        cluster.gateway.process.send_signal(signal.SIGSTOP)
+        call = executor.submit(cluster.gateway.call_once, "SignFunding", 60, **request)
+        cluster.run_command("approval", "submit", "--dir", cluster.directory / "device0", proposal)
+        cluster.gateway.process.send_signal(signal.SIGCONT)
+    cluster.settings_version += 1
+    cluster.wait_for_settings()
+    return call.result()
 
 
 def check_refusal():
-    with run_gateway_cluster() as cluster, ThreadPoolExecutor(1) as executor:
+    with run_gateway_cluster() as cluster:
         gateway = cluster.start_gateway()
         channel = UnfundedChannel(cluster)
-        request, limit = channel.funding_terms | {"slot": channel.slot}, "max_funding_fee_sat=500"
-        if IS_CONTROL:
-            cluster.amend_limits(limit)
-            results = []
+        request, results = channel.funding_terms | {"slot": channel.slot}, []
+        # The gateway can receive the amendment before the call, which then does not reach the devices.
+        for _ in range(0 if IS_CONTROL else MAX_ATTEMPT_COUNT):
+            results.append(sign_during_amendment(cluster, request))
+            if "voters refused" in str(results[-1][1]):
+                break
+            cluster.amend_limits("max_funding_fee_sat=50000")
         else:
-            proposal = cluster.approve_act("limits", limit)
-            gateway.process.send_signal(signal.SIGSTOP)
-            call = executor.submit(gateway.call_once, "SignFunding", 60, **request)
-            cluster.run_command("approval", "submit", "--dir", cluster.directory / "device0", proposal)
-            gateway.process.send_signal(signal.SIGCONT)
-            results = [call.result()]
-            cluster.settings_version += 1
-            cluster.wait_for_settings()
+            cluster.amend_limits(LIMIT)
         cluster.call_gateway("GetChannel", slot=channel.slot)
         results.append(gateway.call_once("SignFunding", **request))
         refusals = [detail for status, detail in results if status == "FAILED_PRECONDITION"]

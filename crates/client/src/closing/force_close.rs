@@ -13,6 +13,7 @@ use lnquorum_protocol::spend::{Purpose, SpendRequest};
 use lnquorum_protocol::{
     CloseAuthority, CloseCertificate, CloseLimit, CloseRequest, ClosingVersion, InvalidRequest,
     LocalCommitment, Refusal, Request, Response, SigningTarget, Slot, VoterIndex,
+    check_funded_terms,
 };
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -264,7 +265,11 @@ impl Client {
         let is_funding = matches!(request.purpose, Purpose::Funding(_));
         let prepare = move |client: &Self| {
             client.with_validation_context(&client.get_settings(), |validation_context| {
-                request.prepare(validation_context)
+                let prepared = request.prepare(validation_context)?;
+                check_funded_terms(&request, validation_context, |version| {
+                    client.get_settings_of_version(version)
+                })?;
+                Ok::<_, Refusal>(prepared)
             })
         };
         let prepared = self.compute(usize::MAX, prepare).await?;

@@ -93,12 +93,12 @@ impl Service {
                 .wait_for_progress(|progress| progress.is_wallet_known))
             .await
         });
-        matches!(synchronization.await, Ok(Ok(()))) && self.has_voters_height()
+        matches!(synchronization.await, Ok(Ok(())))
     }
 
     /// Tells whether the view has the height that K voters report. A lagging bitcoind reports its own
     /// tip as the ledger's.
-    fn has_voters_height(&self) -> bool {
+    pub(super) fn has_voters_height(&self) -> bool {
         self.follower.get_height() >= self.client.get_confirmed_height()
     }
 
@@ -116,7 +116,6 @@ impl Service {
     async fn wait_for_outpoints(&self, outpoints: &[OutPoint]) -> bool {
         let synchronization = self.follower.wait_for_outpoints(outpoints);
         (tokio::time::timeout(LEDGER_TIMEOUT, synchronization).await).is_ok()
-            && self.has_voters_height()
     }
 
     /// Returns whether the view is current for the funding `outpoint`.
@@ -128,6 +127,9 @@ impl Service {
                 && (follower.get_unspent_output(&outpoint).is_some()
                     || follower.get_spend(&outpoint).is_some())
         };
-        is_known() || self.wait_for_outpoints(&[outpoint]).await || is_known()
+        if is_known() && self.has_voters_height() {
+            return true;
+        }
+        (self.wait_for_outpoints(&[outpoint]).await || is_known()) && self.has_voters_height()
     }
 }

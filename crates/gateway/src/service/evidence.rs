@@ -36,7 +36,8 @@ impl Service {
             let is_current = match missing {
                 Missing::State(slot) | Missing::Evidence(_, slot) => self.refresh_state(slot).await,
                 Missing::Ledger => {
-                    let is_current = self.wait_for_channels(linked_slots).await;
+                    let is_current =
+                        self.wait_for_channels(linked_slots).await && self.has_voters_height();
                     self.client.wait_for_voter_views().await;
                     is_current
                 }

@@ -129,7 +129,10 @@ impl Service {
     }
 
     async fn require_wallet_view(&self) -> CallResult<()> {
-        match self.wait_for_ledger().await && self.follower.is_balance_known() {
+        match self.wait_for_ledger().await
+            && self.has_voters_height()
+            && self.follower.is_balance_known()
+        {
             true => {
                 (self.onchain.get_wallet()).reserve_certified_fundings(&self.client);
                 Ok(())

@@ -26,6 +26,21 @@ def has_error_reply(channel):
     return True
 
 
+def has_error_before_disconnection(cluster, channel):
+    """Removes the close by a reorganization, and reads until the node disconnects to resume the negotiation."""
+    cluster.call_ledger("invalidateblock", cluster.call_ledger("getblockhash", cluster.get_height()))
+    channel.socket.settimeout(TIMEOUT_S)
+    try:
+        channel.expect_message(ERROR)
+    except ConnectionResetError:
+        return False
+    except CheckError as error:
+        if "closed the connection" not in str(error):
+            raise
+        return False
+    return True
+
+
 def check_reply(cluster, is_control):
     cluster.start_node()
     (channel,) = open_channels(cluster, [400_000_000])
@@ -39,7 +54,7 @@ def check_reply(cluster, is_control):
     wait_until(lambda: cluster.show_channel(channel)["close_reason"], "the node's view of the close")
     if is_control:
         wait_until(lambda: has_error_reply(channel), "`error` for a close at depth")
-    has_error = has_error_reply(channel)
+    has_error = has_error_reply(channel) or has_error_before_disconnection(cluster, channel)
     return has_error == is_control, f"has_error={is_control}", f"{has_error=}"
 
 

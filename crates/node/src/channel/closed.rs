@@ -1,6 +1,7 @@
 //! A channel that is closing on the ledger. The resolver handles its HTLCs; this task releases
 //! the forwards that were routed to it and never offered.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_channel::Side;
@@ -37,6 +38,7 @@ impl ChannelTask {
         }
         self.report_stored_outcomes();
         self.mark_rebuilt();
+        let mut unanswered_connection = None;
         loop {
             drop(self.node.update_gate.enter().await);
             let mut ledger_changes = None;
@@ -46,7 +48,7 @@ impl ChannelTask {
                     return;
                 }
             }
-            self.read_closed_inputs();
+            self.read_closed_inputs(&mut unanswered_connection);
             if can_step && !self.offers.is_empty() {
                 let operations = self
                     .offers
@@ -125,7 +127,8 @@ impl ChannelTask {
         }
     }
 
-    fn read_closed_inputs(&mut self) {
+    /// `unanswered_connection` is the last one whose `channel_reestablish` awaits `error`.
+    fn read_closed_inputs(&mut self, unanswered_connection: &mut Option<Arc<Connection>>) {
         let reason = self
             .handle
             .shared
@@ -138,13 +141,7 @@ impl ChannelTask {
                 Input::Message(connection, message, _)
                     if matches!(*message, Message::ChannelReestablish(_)) =>
                 {
-                    // The peer would broadcast its commitment, which can replace a reorganized mutual close.
-                    let is_reversible = reason == FUNDING_SPENT_REASON
-                        && self.get_channel().phase == Phase::Shutdown
-                        && self.close_evidence.is_none();
-                    if !is_reversible {
-                        connection.send_error(self.handle.id, &reason);
-                    }
+                    *unanswered_connection = Some(connection);
                 }
                 Input::Message(connection, message, _)
                     if matches!(*message, Message::CommitmentSigned(_)) =>
@@ -159,6 +156,13 @@ impl ChannelTask {
                 | Input::Outcome { .. }
                 | Input::TakeOwnership => {}
             }
+        }
+        // The peer would broadcast its commitment, which can replace a reorganized mutual close.
+        let is_reversible = reason == FUNDING_SPENT_REASON
+            && self.get_channel().phase == Phase::Shutdown
+            && self.close_evidence.is_none();
+        if !is_reversible && let Some(connection) = unanswered_connection.take() {
+            connection.send_error(self.handle.id, &reason);
         }
         self.answer_close_requests(Err(ControlError::Refused(format!(
             "the channel is closing on the ledger: {reason}"

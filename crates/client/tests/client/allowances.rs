@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use lnquorum_client::{Client, MemoryLog, StepLog, StepRequest};
 use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, PaymentRecord,
-    Response, Route, count_encoded_bytes,
+    Allowance, AllowanceUpdate, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT,
+    PaymentRecord, Response, Route, count_encoded_bytes,
 };
 use tokio::time::sleep;
 
@@ -205,6 +205,41 @@ async fn wrong_clock_of_the_node_and_of_two_voters_leaves_nothing_in_the_table()
             "{valid_until_s}"
         );
     }
+}
+
+/// Signs an offer after all voters have briefly reported a time that is `offset_s` ahead. The table has
+/// a charge that lapses one hour after the true time.
+async fn sign_offer_after_clock_step(offset_s: u64) {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    let charge = Charge {
+        subject: ChargeSubject::Funding(1),
+        amount_msat: 1,
+        valid_until_s: NOW_S - DAY_S + 3600,
+    };
+    channel.add_charges(vec![charge]).await;
+    channel.client.shut_down().await;
+    let client = cluster.start_node(&log).await;
+    for time_s in [NOW_S + offset_s, NOW_S] {
+        (0..7).for_each(|voter| cluster.lock_host(voter).now_s = time_s);
+        wait_until(|| client.get_time_s().abs_diff(time_s) < 120).await;
+        client.check_daily_fee_limit(100_000).unwrap();
+    }
+    (client.obtain_charge(ChargeSubject::Funding(2), 1).await).unwrap();
+    let channel = TestChannel { client, ..channel };
+    let offers = vec![build_offer(100, HEIGHT + 100)];
+    channel.sign_remote(offers).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_step_above_the_maximum_tip_age_blocks_no_payment() {
+    sign_offer_after_clock_step(DAY_S + 3600).await;
+}
+
+/// See `journal/bugs/clock_step_blocks_payments.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a Unix time from")]
+async fn clock_step_below_the_maximum_tip_age_blocks_no_payment() {
+    sign_offer_after_clock_step(2 * 3600).await;
 }
 
 #[tokio::test(start_paused = true)]

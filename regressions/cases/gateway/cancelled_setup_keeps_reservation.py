@@ -20,10 +20,10 @@ def check_reservation():
         slot = cluster.call_gateway("NewChannel", request_id=request_id).slot
         terms |= {"slot": slot, "funding_outpoint": {"txid": txid, "index": index}}
         paused_indexes = range(0 if IS_CONTROL else 3)
-        # A call that is cancelled before its step has begun has no effect.
-        for _ in range(MAX_ATTEMPT_COUNT):
+        # A call that is cancelled before its step has begun has no effect, so each attempt has a longer timeout.
+        for attempt_number in range(1, MAX_ATTEMPT_COUNT + 1):
             cluster.signal_voters(paused_indexes, signal.SIGSTOP)
-            gateway.call_once("SetupChannel", timeout_s=20 if IS_CONTROL else 0.3, **terms)
+            gateway.call_once("SetupChannel", timeout_s=20 if IS_CONTROL else 0.3 * attempt_number, **terms)
             cluster.signal_voters(paused_indexes, signal.SIGCONT)
             cluster.wait_for_voters()
             if gateway.call_once("GetChannel", slot=slot)[0] == "OK":

@@ -8,7 +8,9 @@ from node_actions import PUSH_MSAT, fund_wallet
 from node_harness import poll_until, run_scenario
 from wire_setup import get_summary, open_ready_channel
 
-CHANNEL_COUNT, WARNING_TIMEOUT_S = 3, 3
+CHANNEL_COUNT = 3
+# The node delays the warning by up to FUNDING_LOOK_UP_TIMEOUT, which is 10 s.
+WARNING_TIMEOUT_S = 13
 
 
 def check_log(cluster, is_control):

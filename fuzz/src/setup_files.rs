@@ -53,7 +53,7 @@ fn advance_handover(directory: &Path, exchange_directory: &Path) -> Result<Progr
         state: Some(([1; 32], Vec::new())),
         ..SlotSeal::default()
     };
-    Handover::open(directory, exchange_directory, None)?.advance(|_| {
+    Handover::open(directory, exchange_directory, None)?.advance(|_, _| {
         let seal = Seal {
             epoch: Some(EPOCH),
             slots: [(1, slot_seal)].into(),

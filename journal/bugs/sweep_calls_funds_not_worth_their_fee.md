@@ -6,6 +6,8 @@
 
 **Cause.** The payout applied `max_claim_fee_percent` to each input, but the devices apply it to the transaction. The resolver reported `NotWorthFee` whenever it could not replace a mutual close, whatever the stake.
 
-**Fix.** A payout takes each input that exceeds its own fee, as far as the transaction's cap allows. Only the stake decides `NotWorthFee`; otherwise the channel stays open, and the sweep waits.
+**Fix.** In a recovery only the stake decides `NotWorthFee`; otherwise the channel stays open, and the sweep waits.
 
-**Tests.** The cases `operator/sweep_omits_small_outputs` and `operator/sweep_abandons_underpaying_mutual_close`.
+**Open.** The outputs stay. Taking each input that exceeds its own fee [lost more](payout_with_marginal_inputs.md), and was undone.
+
+**Tests.** The cases `operator/sweep_omits_small_outputs` (expected to fail) and `operator/sweep_abandons_underpaying_mutual_close`.

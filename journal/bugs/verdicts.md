@@ -405,8 +405,8 @@ A later row overrides an earlier one, and the README's known issues override bot
 | receipts | CI | three flaky receipt tests | fixed | Two races in the tests, found by reading and not reproduced; 3052b820 fixed the third. All passed at a load average above 100 on 32 cores. |
 | recovery | operator3 find | one restored device blocks the plan | fixed | The case `restored_device_blocks_plan`, which also requires the payout beside an omitted channel. The omission for a refused state, and a payout that fails alone, have no test. |
 | recovery | operator3 find | `sweep` waits for an underpaying funding or withdrawal | fixed | The case `sweep_waits_for_underpaying_spend`. An underpaying withdrawal without change is still awaited, now with a warning (by reading): replacing it would leave its recipient unpaid. |
-| recovery | operator3 find | a second recovery omits a claimed receipt | fixed | The case `second_recovery_omits_claimed_receipt`, and its `unconfirmed` variant. The node and the watchtower share that code; only the recovery was run. |
-| recovery | operator3 lead 1 | outputs above their fee are left behind | fixed | The case `sweep_omits_small_outputs`. |
+| recovery | operator3 find | a second recovery omits a claimed receipt | fixed | The case `second_recovery_omits_claimed_receipt`, and its `unconfirmed` variant. Only a recovery has that rule. |
+| recovery | operator3 lead 1 | outputs above their fee are left behind | open | The fix stalled and overpaid replaced payouts, and was undone. The case `sweep_omits_small_outputs` is expected to fail. |
 | recovery | operator3 lead 2 | one part is lost with records of format 4 | fixed | By reading: the resolver's rule for our own claims needs no receipt. That fuzz seed was not run again. |
 | recovery | operator3 lead 3 | a restored device and lagging others lose HTLCs | no fix is possible | By reading: an HTLC's script needs the peer's point for that commitment. The resolver already tries each point and HTLC that a device has, and a later point cannot be derived. P7 needs K devices with their own disks. |
 | recovery | operator3 lead 4 | a voter starts without `FORMAT` or `history/index.db` | refuted | Deleted each on a device after 15 forwards. Within 25 s the index had the same rows as before, byte for byte; the device without `FORMAT` kept its rows. |

@@ -22,7 +22,7 @@ use crate::links::exchange::{Exchange, QuorumRead};
 use crate::preimage_tally::PreimageTally;
 
 /// The requests for preimages that are in flight to each voter.
-const MAX_CONCURRENT_READ_COUNT: usize = 16;
+pub(crate) const MAX_CONCURRENT_READ_COUNT: usize = 16;
 
 /// How long a disputed read waits for voters whose links are down.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -383,7 +383,7 @@ impl Client {
     }
 }
 
-fn has_incoming_htlcs(state: &SlotState) -> bool {
+pub(crate) fn has_incoming_htlcs(state: &SlotState) -> bool {
     (state.channel.iter())
         .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
         .any(|live| live.htlc.offerer == Side::Remote)

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
@@ -21,6 +22,7 @@ use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::QuorumRead;
 use crate::preimage_tally::PreimageTally;
+use crate::preimages::{MAX_CONCURRENT_READ_COUNT, has_incoming_htlcs};
 use crate::receipt_verdict::{PartStatus, ReceiptEvidence, ReceiptVerdict, RecordStatus};
 
 /// Whether the preimage of a receipt may be disclosed for the first time.
@@ -315,6 +317,28 @@ impl Client {
                 Some((encrypted.header.clone(), self.decrypt_receipt(encrypted)?))
             })
             .collect())
+    }
+
+    /// Returns the accepted parts of payments that any of the first `voter_count` voters reports. It
+    /// authenticates no receipt, so it is only for a recovery, which trusts each of its devices.
+    pub async fn list_receipt_sources(&self, voter_count: usize) -> Result<BTreeSet<Source>> {
+        let mut states = self.list_states();
+        states.retain(|state| has_incoming_htlcs(state));
+        let reads = Vec::from_iter(
+            (states.iter()).map(|state| self.read_encrypted_receipts(state.slot, voter_count)),
+        );
+        let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
+        let (mut accepted, mut refused) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(reports) = reads.next().await.transpose()? {
+            for encrypted in &reports.receipts {
+                let sources = match encrypted.header.min_expiry {
+                    REFUSED_PART_EXPIRY => &mut refused,
+                    _ => &mut accepted,
+                };
+                sources.extend(encrypted.header.sources.iter().copied());
+            }
+        }
+        Ok(&accepted - &refused)
     }
 
     async fn read_encrypted_receipts(

@@ -289,6 +289,15 @@ impl OnChain {
         self.scheduler.add_preimage(slot, htlc_id, preimage);
     }
 
+    /// Has each of `sources` claimed once a claim of ours reveals its preimage, for a recovery whose
+    /// devices may lack that record. Call it once, before [`Self::update_records`].
+    pub fn set_receipt_sources(
+        &self,
+        sources: std::collections::BTreeSet<lnquorum_protocol::Source>,
+    ) {
+        self.scheduler.receipt_sources.get_or_init(|| sources);
+    }
+
     /// Reverts [`Self::add_preimage`] for the sources of `receipt`.
     pub fn remove_preimage(&self, receipt: &lnquorum_protocol::Receipt) {
         self.scheduler.remove_preimage(receipt);

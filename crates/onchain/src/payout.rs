@@ -77,13 +77,19 @@ impl Wallet {
             drain: Drain::default(),
         };
         pass.drain.outpoints.extend(pass.outputs.keys());
+        let input_fee_sat = compute_fee_sat(feerate, WALLET_INPUT_WEIGHT);
         for &account in accounts {
             let unspent = (outputs.iter())
                 .filter(|output| output.account == account && output.spending_txid.is_none());
-            let inputs = unspent.map(|output| output.input).collect();
-            for batch in group_inputs(inputs, feerate, &pass.limits) {
+            let mut inputs = Vec::from_iter(unspent.map(|output| output.input));
+            // The cap applies to each input, because a replacement keeps all inputs at a higher feerate.
+            inputs.retain(|input| {
+                input_fee_sat <= pass.limits.compute_max_claim_fee_sat(input.value_sat)
+            });
+            inputs.sort_by_key(|input| Reverse(input.value_sat));
+            for batch in inputs.chunks(MAX_SPEND_INPUT_COUNT) {
                 let target = FeeTarget::new(feerate, None, None);
-                let result = pass.send_payout(account, &batch, target).await;
+                let result = pass.send_payout(account, batch, target).await;
                 pass.drain.errors.extend(result.err());
             }
         }
@@ -123,7 +129,12 @@ impl DrainPass<'_> {
             target = target.map(|target| target.with_fee_parent(parent));
         }
         if is_payout {
-            return self.send_payout(account, &inputs, target).await.map(drop);
+            if !self.send_payout(account, &inputs, target).await? && target.is_some() {
+                return Err(OnChainError::AwaitingBlock(format!(
+                    "no fee within the caps replaces payout {txid}"
+                )));
+            }
+            return Ok(());
         }
         let is_funding = (original.output.iter())
             .any(|output| self.funding_scripts.contains(&output.script_pubkey));
@@ -216,27 +227,4 @@ impl DrainPass<'_> {
 
 fn is_fee_allowed(fee_sat: u64, value_sat: u64, limits: &Limits) -> bool {
     value_sat >= fee_sat + DUST_LIMIT_SAT && fee_sat <= limits.compute_max_claim_fee_sat(value_sat)
-}
-
-/// Groups the `inputs` that exceed their own fee into payouts. The devices cap the fee of a whole
-/// payout, so each omits only as many of its smallest inputs as that cap requires.
-fn group_inputs(
-    mut inputs: Vec<WalletInput>,
-    feerate: FeeRate,
-    limits: &Limits,
-) -> Vec<Vec<WalletInput>> {
-    inputs.retain(|input| input.value_sat > compute_fee_sat(feerate, WALLET_INPUT_WEIGHT));
-    inputs.sort_by_key(|input| Reverse(input.value_sat));
-    let trim_batch = |batch: &[WalletInput]| {
-        let mut prefixes = (1..=batch.len()).rev().map(|count| &batch[..count]);
-        let allowed = prefixes.find(|prefix| {
-            let fee_sat = compute_fee_sat(feerate, compute_wallet_spend_weight(prefix.len(), 1));
-            let value_sat = prefix.iter().map(|input| input.value_sat).sum();
-            is_fee_allowed(fee_sat, value_sat, limits)
-        });
-        allowed.map(<[_]>::to_vec)
-    };
-    (inputs.chunks(MAX_SPEND_INPUT_COUNT))
-        .filter_map(trim_batch)
-        .collect()
 }

@@ -201,13 +201,18 @@ impl<'a> Pass<'a> {
         }
         let local_txid = signed.transaction.compute_txid();
         let txid = (find_spender(rpc, funding_outpoint).await).unwrap_or(local_txid);
-        // The stake is worth a close, so a recovery must not end without this channel.
+        // No fee within the caps replaces a mutual close whose fee is too low.
         if txid != local_txid
             && Some(txid) == spender
             && close.deadline.is_none()
             && !channel.parameters().format.has_commitment_fee()
             && !broadcaster.is_commitment(txid).await
         {
+            // The stake is worth a close, so a recovery must not end without this channel.
+            if broadcaster.role != Role::Recovery {
+                let stake_sat = close.stake.total_sat;
+                return Err(OnChainError::NotWorthFee { stake_sat });
+            }
             return Err(OnChainError::AwaitingBlock(format!(
                 "mutual close {txid} pays less than the estimate, and no fee within the caps replaces it"
             )));
@@ -538,11 +543,14 @@ impl<'a> Pass<'a> {
             .await;
         outputs.revealed_preimages.extend(&scan.preimages);
         // Any claim of ours gives the payer the preimage, so the payment's other parts are due too.
-        let claim_scan = &mut self.cache.claim_scan;
-        (claim_scan.scan_spends(ledger.get_rpc(), &outputs.unclaimable_htlcs)).await;
-        outputs.claimed_preimages.extend(&claim_scan.preimages);
-        if !outputs.claimed_preimages.is_empty() {
-            (self.scheduler).distribute_preimages(&outputs.claimed_preimages);
+        if let Some(sources) = self.scheduler.receipt_sources.get() {
+            let claim_scan = &mut self.cache.claim_scan;
+            (claim_scan.scan_spends(ledger.get_rpc(), &outputs.unclaimable_htlcs)).await;
+            outputs.claimed_preimages.extend(&claim_scan.preimages);
+            if !outputs.claimed_preimages.is_empty() {
+                let is_part = |source| sources.contains(&source);
+                (self.scheduler).distribute_preimages(&outputs.claimed_preimages, is_part);
+            }
         }
         let evidence = closing.build_evidence(channel);
         let is_at_depth = closing.is_complete() && closing_depth >= limits.confirmation_depth;
@@ -649,7 +657,7 @@ impl<'a> Pass<'a> {
         let slot = self.slot;
         // A peer can claim an HTLC on the ledger and then fail it, which removes it from the record.
         if !outputs.revealed_preimages.is_empty() {
-            (self.scheduler).distribute_preimages(&outputs.revealed_preimages);
+            (self.scheduler).distribute_preimages(&outputs.revealed_preimages, |_| true);
         }
         self.report_unoffered_routes(record, outputs).await;
         for offered in Vec::from_iter(record.list_offered_htlcs()) {

@@ -6,6 +6,7 @@ At 100 sat/vB an input costs 5,750 sat. The wallet has ten outputs of 10,000 sat
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import run_scenario
 
+EXPECTED_FAILURE = r"status=0, wallet_sat=105000:"
 DEVICE_INDEXES, DUST_SAT = (0, 1, 2), 5_000
 
 

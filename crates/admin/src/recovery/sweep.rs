@@ -122,6 +122,8 @@ impl Recovery {
             self.follower.clone(),
             OnChainConfig::for_recovery(),
         );
+        let sources = self.client.list_receipt_sources(self.devices.len()).await;
+        onchain.set_receipt_sources(sources.map_err(convert_client_error)?);
         // All records come first, because one channel's record has the preimages for another.
         onchain.update_records(
             self.records

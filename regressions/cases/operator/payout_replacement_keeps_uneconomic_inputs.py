@@ -1,0 +1,42 @@
+"""`recover sweep` must not pay more for small inputs than they are worth after a rise from 100 to 400 sat/vB.
+
+The wallet has one output of 20,000,000 sat and 200 of 12,000 sat, which cost 5,750 sat each at first.
+With --control it has only the first.
+"""
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
+
+EXPECTED_FAILURE = r"status=0 .*paid_sat=17\d{6},"
+DEVICE_INDEXES = (0, 1, 2)
+
+
+def set_feerate(cluster, sat_per_vb):
+    cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": sat_per_vb, "mining_sat_per_vb": sat_per_vb})
+
+
+def check_payout(cluster, is_control):
+    fund_address = cluster.fund_address
+    cluster.fund_address = lambda *_: None
+    cluster.set_up(slot_pool_size=4)
+    fund_address(cluster.wallet_address, 20_000_000, 1)
+    if not is_control:
+        fund_address(cluster.wallet_address, 12_000, 200)
+    for index in DEVICE_INDEXES:
+        cluster.start_voter(f"device{index}")
+    set_feerate(cluster, 100)
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no payout")
+    set_feerate(cluster, 400)
+    status = mine_until_exit(cluster, "sweep", 300)
+    paid_sat, wallet_sat = map(cluster.get_balance, (DESTINATION, cluster.wallet_address))
+    return (
+        status == 0 and paid_sat >= 19_900_000,
+        "exit status 0 and a payout of at least 19,900,000 sat",
+        f"{status=} after at most 300 blocks, {paid_sat=}, {wallet_sat=}: {cluster.read_last_line('sweep')}",
+    )
+
+
+run_scenario(check_payout)

@@ -431,6 +431,10 @@ fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
         }),
         is_approved_after(3 << 20, true, &lower_limit),
         is_approved_after(3 << 20, false, &lower_limit),
+        is_approved_after(3 << 20, false, &|settings| settings.node_key = new_key),
+        is_approved_after(3 << 20, false, &|settings| {
+            settings.operator_keys.push(new_key)
+        }),
     ];
-    assert_eq!(actual, [true, true, true, false]);
+    assert_eq!(actual, [true, true, true, false, true, false]);
 }

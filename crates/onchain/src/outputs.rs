@@ -92,6 +92,9 @@ pub(super) struct Outputs {
     unsettled_offers: BTreeSet<([u8; 32], u64, u32)>,
     /// The terms of each offered HTLC's output, and whether a block spends it with the preimage.
     offered_outputs: Vec<(OutputTerms, bool)>,
+    /// The sat of each output of a settled breach whose point is unknown, and the hash of the preimage
+    /// in its spend.
+    unidentified_outputs: Vec<(u64, Option<[u8; 32]>)>,
     /// The payment hash of each offered HTLC that no block spends.
     pub unspent_offered_htlcs: BTreeMap<OutPoint, [u8; 32]>,
 }
@@ -117,7 +120,25 @@ impl Outputs {
                 OutputKind::ToRemote => SpendType::Sweep,
                 _ => SpendType::Penalty,
             };
-            let Some(spend) = scan_spend(outpoint, output, expected_type) else {
+            let spend = scan_spend(outpoint, output, expected_type);
+            let claimed_hash = (spend.iter())
+                .flat_map(|spend| list_possible_preimages(outpoint, &spend.transaction))
+                .map(|preimage| compute_payment_hash(&preimage))
+                .next();
+            let value_sat = output.value.to_sat();
+            match kind {
+                OutputKind::Htlc(htlc) if htlc.offerer == Side::Local => {
+                    let terms = (htlc.payment_hash, value_sat, htlc.cltv_expiry);
+                    let is_claimed = claimed_hash == Some(htlc.payment_hash);
+                    outputs.offered_outputs.push((terms, is_claimed));
+                }
+                // With a known point, the output is of no HTLC that the record has.
+                OutputKind::Unknown if claimed_hash.is_some() || breach.get_point().is_none() => {
+                    outputs.unidentified_outputs.push((value_sat, claimed_hash));
+                }
+                _ => {}
+            }
+            let Some(spend) = spend else {
                 continue;
             };
             let spender = spend.transaction.clone();
@@ -149,7 +170,9 @@ impl Outputs {
     /// its preimage. Of the HTLCs with equal outputs, fulfilled ones and then low tickets count as claimed.
     pub fn is_unclaimed(&self, record: &ChannelRecord, offered: &OfferedHtlc) -> bool {
         let (payment_hash, terms) = (&offered.payment_hash, offered.get_output_terms());
-        let outputs = (self.offered_outputs.iter()).filter(|(terms, _)| terms.0 == *payment_hash);
+        let inferred_outputs = self.infer_offered_outputs(record, payment_hash);
+        let outputs = (self.offered_outputs.iter().chain(&inferred_outputs))
+            .filter(|(terms, _)| terms.0 == *payment_hash);
         let equal_outputs = outputs.clone().filter(|(other, _)| *other == terms);
         let claimed_count = equal_outputs
             .clone()
@@ -175,16 +198,56 @@ impl Outputs {
         }
     }
 
+    /// Matches the unidentified outputs to the offered HTLCs with `payment_hash` by amount, because
+    /// no spend shows an expiry. The claimed outputs go to fulfilled HTLCs and then to low tickets.
+    fn infer_offered_outputs(
+        &self,
+        record: &ChannelRecord,
+        payment_hash: &[u8; 32],
+    ) -> Vec<(OutputTerms, bool)> {
+        if self.unidentified_outputs.is_empty() {
+            return Vec::new();
+        }
+        let offers = (record.list_offered_htlcs())
+            .filter(|offered| offered.payment_hash == *payment_hash)
+            .map(|offered| {
+                let order = (!record.is_ticket_fulfilled(offered.ticket), offered.ticket);
+                (order, offered.get_output_terms())
+            });
+        let mut unmatched = BTreeMap::from_iter(offers);
+        let mut inferred = Vec::new();
+        for claimed_hash in [Some(*payment_hash), None] {
+            for &(value_sat, _) in
+                (self.unidentified_outputs.iter()).filter(|(_, hash)| *hash == claimed_hash)
+            {
+                let matched = (unmatched.extract_if(.., |_, terms| terms.1 == value_sat)).next();
+                // The peer can claim an HTLC and then fail it, which removes it from the record.
+                let terms = (matched.map(|(_, terms)| terms))
+                    .or(claimed_hash.map(|hash| (hash, value_sat, 0)));
+                inferred.extend(terms.map(|terms| (terms, claimed_hash.is_some())));
+            }
+        }
+        inferred
+    }
+
     /// Reads the spend of an `outpoint` that no record explains. It may be an HTLC that the peer has
     /// claimed and then failed, so any 32-byte witness element may be a preimage.
     fn add_possible_preimages(&mut self, outpoint: OutPoint, spender: &Transaction) {
-        let preimages = (spender.input.iter())
-            .filter(|input| input.previous_output == outpoint)
-            .flat_map(|input| &input.witness)
-            .filter_map(|element| <[u8; 32]>::try_from(element).ok());
+        let preimages = list_possible_preimages(outpoint, spender);
         (self.revealed_preimages)
             .extend(preimages.map(|preimage| (compute_payment_hash(&preimage), preimage)));
     }
+}
+
+/// Returns the 32-byte witness elements with which `spender` spends `outpoint`.
+fn list_possible_preimages(
+    outpoint: OutPoint,
+    spender: &Transaction,
+) -> impl Iterator<Item = [u8; 32]> {
+    (spender.input.iter())
+        .filter(move |input| input.previous_output == outpoint)
+        .flat_map(|input| &input.witness)
+        .filter_map(|element| <[u8; 32]>::try_from(element).ok())
 }
 
 /// The inputs of [`Self::scan_outputs`].

@@ -59,6 +59,12 @@ pub(crate) struct Service {
     earlier_htlcs: Mutex<payment_parts::AcceptedParts>,
     /// The parts of refused payments. It is locked after `accepted_parts`.
     refused_parts: Mutex<payment_parts::AcceptedParts>,
+    /// The parts whose `RequestAllowance` is in flight or has returned UNAVAILABLE. It is locked after
+    /// `refused_parts`.
+    undecided_parts: Mutex<payment_parts::AcceptedParts>,
+    /// The parts whose refusal has ended no payment, so that they can still pass. It is locked after
+    /// `undecided_parts`.
+    unrecorded_refusals: Mutex<payment_parts::AcceptedParts>,
 }
 
 impl Service {
@@ -78,6 +84,8 @@ impl Service {
             accepted_parts: Mutex::default(),
             earlier_htlcs: Mutex::default(),
             refused_parts: Mutex::default(),
+            undecided_parts: Mutex::default(),
+            unrecorded_refusals: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };

@@ -76,6 +76,14 @@ impl Service {
         Ok(Rule::FeeReserve.require(!is_refused, "a part of an unrefused payment", actual)?)
     }
 
+    /// Includes `source` in a refusal of its payment that precedes its own verdict.
+    pub(super) fn insert_undecided_part(&self, source: Source) {
+        let mut parts = self.undecided_parts.lock();
+        parts.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
+        parts
+            .extend((self.find_unfailed_htlc(source)).map(|live| (source, live.htlc.payment_hash)));
+    }
+
     /// Stores on the voters that `source` is accepted, for a later process.
     pub(super) async fn record_accepted_part(&self, source: Source) -> CallResult<()> {
         if self.accepted_parts.lock().contains_key(&source) {
@@ -98,6 +106,8 @@ impl Service {
     pub(super) fn insert_accepted_part(&self, source: Source) -> CallResult<()> {
         let mut parts = self.accepted_parts.lock();
         self.check_part_unrefused(source)?;
+        self.undecided_parts.lock().remove(&source);
+        self.unrecorded_refusals.lock().remove(&source);
         parts.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
         parts
             .extend((self.find_unfailed_htlc(source)).map(|live| (source, live.htlc.payment_hash)));
@@ -105,7 +115,8 @@ impl Service {
     }
 
     /// Ends the payment of the refused `source`, also for a later process. `is_recorded` tells whether
-    /// the voters have an acceptance of `source`. A payment without an accepted part leaves no record.
+    /// the voters have an acceptance of `source`. A payment without another part leaves no record.
+    /// A repeated refusal ends nothing, because the parts that have passed since are a later payment.
     pub(super) async fn refuse_payment(&self, source: Source, is_recorded: bool) -> CallResult<()> {
         let Some(payment_hash) =
             (self.find_unfailed_htlc(source)).map(|live| live.htlc.payment_hash)
@@ -115,8 +126,17 @@ impl Service {
         let siblings = {
             let mut accepted = self.accepted_parts.lock();
             let mut refused = self.refused_parts.lock();
-            let ended = Vec::from_iter(accepted.extract_if(.., |_, hash| *hash == payment_hash));
+            let mut undecided = self.undecided_parts.lock();
+            let mut unrecorded = self.unrecorded_refusals.lock();
+            undecided.remove(&source);
+            let mut ended = Vec::new();
+            if !refused.contains_key(&source) && !unrecorded.contains_key(&source) {
+                ended.extend(accepted.extract_if(.., |_, hash| *hash == payment_hash));
+                ended.extend(undecided.extract_if(.., |_, hash| *hash == payment_hash));
+            }
             if ended.is_empty() && !is_recorded && !refused.contains_key(&source) {
+                unrecorded.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
+                unrecorded.insert(source, payment_hash);
                 return Ok(());
             }
             refused.extend(ended);

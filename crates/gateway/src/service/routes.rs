@@ -195,6 +195,7 @@ impl Service {
 
     /// Sets `is_recorded` once the voters have the acceptance of `source`.
     async fn accept_part(&self, source: Source, is_recorded: &mut bool) -> CallResult<()> {
+        self.insert_undecided_part(source);
         self.restore_payment(source).await?;
         self.check_part_unrefused(source)?;
         match self.try_accept_part(source).await? {

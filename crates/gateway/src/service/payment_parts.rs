@@ -154,7 +154,7 @@ impl Service {
             .map(drop)
     }
 
-    /// Records each of `preimages` that is for an accepted part in `slot` for all parts of its payment.
+    /// Records each of `preimages` that is for a part in `slot` for all parts of its payment.
     pub(super) async fn record_sibling_preimages(
         &self,
         slot: Slot,
@@ -177,7 +177,9 @@ impl Service {
                 (self.onchain).add_preimage(source.slot, Some(source.htlc_id), receipt.preimage);
             }
             self.client.record_receipt_preimage(&receipt).await?;
-            (self.accepted_parts.lock()).retain(|part, _| !receipt.sources.contains(part));
+            for parts in [&self.accepted_parts, &self.refused_parts] {
+                (parts.lock()).retain(|part, _| !receipt.sources.contains(part));
+            }
         }
         Ok(())
     }
@@ -197,14 +199,18 @@ impl Service {
             .map_err(|error| CallError::from_action(&error, Action::Retry))
     }
 
-    /// Returns `None` unless `item` is for one of several accepted parts.
+    /// Returns `None` unless `item` is for one of several accepted parts, or of several refused ones.
+    /// The caller may have revealed the preimage before it learned of the refusal.
     fn build_receipt(&self, slot: Slot, item: &HtlcPreimage) -> Option<Receipt> {
         let (htlc_id, preimage) = (item.htlc_id?, item.preimage);
-        let payment_hash = *self.accepted_parts.lock().get(&Source { slot, htlc_id })?;
-        let mut sources = Vec::from_iter(
-            (self.accepted_parts.lock().iter())
-                .filter_map(|(&part, hash)| (*hash == payment_hash).then_some(part)),
-        );
+        let mut sources =
+            ([&self.accepted_parts, &self.refused_parts].iter()).find_map(|parts| {
+                let parts = parts.lock();
+                let payment_hash = parts.get(&Source { slot, htlc_id })?;
+                Some(Vec::from_iter((parts.iter()).filter_map(
+                    |(&part, hash)| (hash == payment_hash).then_some(part),
+                )))
+            })?;
         sources.retain(|&part| self.find_unfailed_htlc(part).is_some());
         (sources.len() > 1 && sources.contains(&Source { slot, htlc_id }))
             .then_some(Receipt { preimage, sources })

@@ -18,7 +18,7 @@ An adopted record counts like a silent voter, so a rebuild neither completes nor
 | Place | Action | How it gets the verdict |
 |---|---|---|
 | node: `settle_invoice` | fulfills or fails all parts | `decide_receipt`, from `read_disclosure`, or from a mark or fulfilled part, which are public |
-| node: `fail_expiring_parts` | fails a part one block before its expiry | only while it is `Undetermined`; from that height no reader gets `Disclosed` without a public preimage |
+| node: `list_expiring_parts` | fails a part one block before its expiry | only while it is `Undetermined`, its channel is open and [every history is known](unseen_claim_fails_paid_invoice.md) |
 | node: `advance_receipt` | discloses | only after `read_disclosure`, while every part is live and the timeout is ahead |
 | node: `settle_undecryptable_receipt` | fails all parts | only if no voter of a read has the preimage; otherwise through `settle_invoice` |
 | node: `add_part`, `expire_part` | fail a part | none: the part is in no receipt, and a starting node reads the receipts first |
@@ -28,6 +28,8 @@ An adopted record counts like a silent voter, so a rebuild neither completes nor
 
 **Failed attempt.** With only the verdict, `node/undetermined_receipt_outlasts_expiry` still split. The failed part finished during a read, the voters dropped
 its receipt, and its bare record counted as a disclosure. `read_disclosure` now ignores the records of failed and finished parts.
+
+**Regressions.** [An unseen claim](unseen_claim_fails_paid_invoice.md) and [an unconfirmed claim](unconfirmed_claim_loses_other_parts.md) counted as no claim.
 
 **Rejected.** Failing all parts as soon as one expires: if the record may be complete, a watchtower's claim of that part may be about to confirm.
 

@@ -5,7 +5,7 @@
 /// Whether the parts of a receipt can be claimed. The worst case sorts last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum PartStatus {
-    /// The part is live, and a claim can confirm before its expiry.
+    /// The part is live, and a claim can confirm before its expiry, or could when a part's channel closed.
     Live,
     /// The part expires before a claim could confirm, a pending step fails it, or its state is unknown.
     Doubtful,
@@ -29,6 +29,8 @@ pub(crate) enum RecordStatus {
 pub(crate) struct ReceiptEvidence {
     /// The receipt is marked as disclosed, or a part is fulfilled or claimed.
     pub is_public: bool,
+    /// The ledger view is current and has the history of every part's channel, so it shows every claim.
+    pub is_history_known: bool,
     /// The worst status of a part.
     pub part_status: PartStatus,
     pub record_status: RecordStatus,
@@ -54,7 +56,7 @@ impl ReceiptEvidence {
     pub fn compute_verdict(&self) -> ReceiptVerdict {
         match (self.part_status, self.record_status) {
             _ if self.is_public => ReceiptVerdict::Disclosed,
-            (PartStatus::Failed, _) => ReceiptVerdict::Undisclosed,
+            (PartStatus::Failed, _) if self.is_history_known => ReceiptVerdict::Undisclosed,
             (PartStatus::Live, RecordStatus::Complete) => ReceiptVerdict::Disclosed,
             (PartStatus::Live, _) if self.may_disclose => ReceiptVerdict::Disclosable,
             (_, RecordStatus::Incomplete) => ReceiptVerdict::Undisclosed,

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bitcoin::OutPoint;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
@@ -278,7 +279,7 @@ impl Client {
     }
 
     /// Like [`Self::is_receipt_disclosed`], with `None` if another process may be claiming a source.
-    /// Then fail only the sources that expire too soon for a claim.
+    /// Then fail only the result of an earlier call of [`Self::list_expiring_parts`].
     pub async fn read_disclosure(&self, receipt: &Receipt) -> Result<Option<bool>> {
         let states = self
             .list_live_slots(receipt)
@@ -306,6 +307,51 @@ impl Client {
         });
         let is_determined = is_disclosed || !listing.undetermined_receipts.contains(receipt);
         Ok(is_determined.then_some(is_disclosed))
+    }
+
+    /// Lists the unsettled sources of `receipt` on open channels that expire before a claim could
+    /// confirm. The list is empty while the ledger view may lack a claim of any source.
+    pub fn list_expiring_parts(&self, receipt: &Receipt) -> Vec<Source> {
+        let ledger = &*self.shared.options.ledger;
+        let height = ledger.get_height().unwrap_or(0);
+        if !self.is_receipt_history_known(receipt, ledger) {
+            return Vec::new();
+        }
+        let is_expiring = |source: &Source| {
+            let state = self.get_state(source.slot);
+            (state.iter().flat_map(|state| &state.channel)).any(|channel| {
+                self.is_funding_unspent(channel)
+                    && (channel.find_htlc(Side::Remote, source.htlc_id)).is_some_and(|live| {
+                        live.removal.is_none() && height + MIN_CLAIM_BLOCKS > live.htlc.cltv_expiry
+                    })
+            })
+        };
+        (receipt.sources.iter().copied().filter(is_expiring)).collect()
+    }
+
+    /// Tells whether `ledger` is not behind K voters, and has the history of each channel of `receipt`.
+    fn is_receipt_history_known(&self, receipt: &Receipt, ledger: &dyn LedgerView) -> bool {
+        let height = ledger.get_height();
+        height.is_some()
+            && height >= self.get_confirmed_height()
+            && (self.list_funding_outpoints(receipt).iter())
+                .all(|outpoint| ledger.is_history_known(outpoint))
+    }
+
+    /// Returns the height of the first confirmed close of a channel of `receipt`.
+    fn find_first_close_height(&self, receipt: &Receipt, ledger: &dyn LedgerView) -> Option<u32> {
+        let height = ledger.get_height()?;
+        (self.list_funding_outpoints(receipt).iter())
+            .filter_map(|outpoint| ledger.get_spend(outpoint))
+            .map(|spend| (height + 1).saturating_sub(spend.depth))
+            .min()
+    }
+
+    fn list_funding_outpoints(&self, receipt: &Receipt) -> Vec<OutPoint> {
+        (receipt.sources.iter())
+            .filter_map(|source| self.get_state(source.slot))
+            .filter_map(|state| Some(state.channel.as_ref()?.parameters().funding_outpoint))
+            .collect()
     }
 
     /// Returns the receipts with a live source in `slot`, from an update quorum. A receipt that
@@ -459,6 +505,8 @@ impl Client {
                     && other.preimage == receipt.preimage
                     && (other.sources.iter()).all(|source| receipt.sources.contains(source))
             });
+            // This precedes the look-ups, so that a search that ends between them hides no claim.
+            let is_history_known = self.is_receipt_history_known(&receipt, ledger);
             let is_public = has_disclosed_stage
                 || (receipt.sources.iter())
                     .filter_map(|source| self.get_state(source.slot))
@@ -468,9 +516,13 @@ impl Client {
                 .map(|item| tally.get_record_status(item, header.min_expiry, total_count))
                 .fold(RecordStatus::Incomplete, Ord::max);
             let known_height = tally.get_ledger_height().max(own_height).unwrap_or(0);
+            // From a close on, a claim may have revealed the preimage without ever confirming.
+            let claim_height = (self.find_first_close_height(&receipt, ledger))
+                .map_or(known_height, |close_height| close_height.min(known_height));
             let evidence = ReceiptEvidence {
                 is_public,
-                part_status: self.get_part_status(&receipt, known_height, ledger),
+                is_history_known,
+                part_status: self.get_part_status(&receipt, claim_height, ledger),
                 record_status,
                 may_disclose: !is_recovery && is_timely && (is_begun || is_due),
             };

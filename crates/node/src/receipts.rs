@@ -12,9 +12,8 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::{ClientError, ReceiptStatus, ReportedReceipts};
-use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    LiveHtlc, MIN_CLAIM_BLOCKS, Receipt, ReceiptHeader, ReceiptStage, Refusal, SlotState, Source,
+    LiveHtlc, Receipt, ReceiptHeader, ReceiptStage, Refusal, SlotState, Source,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -153,8 +152,15 @@ async fn try_decide_receipt(
     {
         return Ok(Some(true));
     }
+    // This precedes the read, so that the verdict includes each claim that the view has by now.
+    let expiring_parts = client.list_expiring_parts(receipt);
     let Some(is_disclosed) = client.read_disclosure(receipt).await? else {
-        fail_expiring_parts(node, receipt);
+        // Their peers would otherwise close the channels to time them out.
+        for source in expiring_parts {
+            if find_part(node, source, &receipt.preimage).is_some() {
+                fail_part(node, source, &MPP_TIMEOUT);
+            }
+        }
         return Ok(None);
     };
     match stage {
@@ -162,19 +168,6 @@ async fn try_decide_receipt(
         _ if is_unclaimable => Ok(Some(false)),
         Some(stage) => Ok(advance_receipt(node, receipt, stage).await?.then_some(true)),
         None => Ok(None),
-    }
-}
-
-/// Fails the parts of an undetermined `receipt` that expire before a claim could confirm. Their
-/// peers would otherwise close the channels to time them out.
-fn fail_expiring_parts(node: &Node, receipt: &Receipt) {
-    let height = node.follower.get_height().unwrap_or(0);
-    for &source in &receipt.sources {
-        if find_part(node, source, &receipt.preimage).is_some_and(|live| {
-            live.removal.is_none() && height + MIN_CLAIM_BLOCKS > live.htlc.cltv_expiry
-        }) {
-            fail_part(node, source, &MPP_TIMEOUT);
-        }
     }
 }
 

@@ -16,7 +16,6 @@ from onchain_harness import ClaimingChannel
 from peer import PEER
 from receipt_harness import find_preimage, interrupt_release, kill_watchtowers, mine_to_height, mine_until_revealed
 
-EXPECTED_FAILURE = r"expected a claim of the 490,000 sat part, got none"
 EXPIRY_BLOCKS, CLOSE_MARGIN_BLOCKS, POLL_WAIT_S = 24, 13, 25
 
 

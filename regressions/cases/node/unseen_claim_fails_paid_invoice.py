@@ -19,7 +19,6 @@ from peer import PEER
 from receipt_harness import find_preimage, interrupt_release, kill_watchtowers, mine_to_height
 from wire_htlcs import get_removal
 
-EXPECTED_FAILURE = r"after the claim, got fail"
 EXPIRY_BLOCKS, DELAY_S = 24, 8
 
 

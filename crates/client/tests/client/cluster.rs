@@ -41,6 +41,8 @@ pub struct TestLedger {
     pub tip_age_s: Mutex<u64>,
     pub outputs: Mutex<BTreeMap<OutPoint, TxOut>>,
     pub spends: Mutex<BTreeMap<OutPoint, Arc<Transaction>>>,
+    /// The view still searches for the history of every outpoint.
+    pub is_searching: Mutex<bool>,
 }
 
 pub struct TestCluster {
@@ -86,6 +88,10 @@ impl LedgerView for TestLedger {
             output: self.outputs.lock().get(outpoint)?.clone(),
             depth: 6,
         })
+    }
+
+    fn is_history_known(&self, _: &OutPoint) -> bool {
+        !*self.is_searching.lock()
     }
 
     fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {

@@ -497,6 +497,20 @@ async fn complete_record_is_withheld_once_a_part_expires_too_soon_for_a_claim() 
     }
 }
 
+/// The unfinished search may find a claim of either part.
+#[tokio::test(start_paused = true)]
+async fn no_part_of_a_complete_record_fails_during_a_ledger_search() {
+    let (cluster, second, receipt) = start_with_recorded_receipt(&[0, 1, 2]).await;
+    let (client, failure) = (&second.client, Update::Fail { htlc_id: 0 });
+    second.sign_remote(vec![failure]).await.unwrap();
+    mine_until(&cluster, 99).await;
+    for (is_searching, disclosure, expiring_count) in [(true, None, 0), (false, Some(false), 1)] {
+        *cluster.ledger.is_searching.lock() = is_searching;
+        assert_eq!(client.read_disclosure(&receipt).await, Ok(disclosure));
+        assert_eq!(client.list_expiring_parts(&receipt).len(), expiring_count);
+    }
+}
+
 /// The rebuilt voter cannot know whether it had the preimage in time.
 #[tokio::test(start_paused = true)]
 async fn rebuilt_voter_leaves_a_timed_out_record_undetermined() {

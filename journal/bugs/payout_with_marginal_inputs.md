@@ -10,7 +10,12 @@
 
 **Rejected.** A replacement without the small inputs must still pay the original's whole fee. A payout of only those inputs exceeds the devices' cap.
 
-**Open.** A steeper rise has the same effects on inputs worth twice their first fee. Not tried: a separate payout for the inputs that stay within the cap at the highest feerate.
+**Second fix.** A steeper rise had the same effects on inputs worth twice their first fee: with 200 of 12,000 sat, a rise to 400 sat/vB lost 2,200,000 sat.
+The inputs that stay within the cap at the highest feerate now have their own payout. The others follow once it has confirmed, at the estimate of that time,
+in payouts whose values are within a factor of 2. With a cap of up to 50%, no replacement then pays more for an input than its value.
 
-**Tests.** The cases `operator/payout_at_fee_cap_is_never_replaced` and `operator/payout_replacement_overpays_for_small_inputs`.
-`operator/payout_replacement_keeps_uneconomic_inputs` is expected to fail.
+**Cost.** One more confirmation, and 54 vB for each further payout. After a steep rise, `sweep` waits for a broadcast payout of small inputs until the feerate falls.
+If the smallest inputs cannot pay for a payout together, three join the previous one, where a replacement can overpay each by less than 28,750 sat at the default caps. The others stay.
+
+**Tests.** The cases `operator/payout_at_fee_cap_is_never_replaced`, `operator/payout_replacement_overpays_for_small_inputs`,
+`operator/payout_replacement_keeps_uneconomic_inputs` and `operator/small_inputs_are_paid_out_separately`, and the unit tests of `partition_inputs`.

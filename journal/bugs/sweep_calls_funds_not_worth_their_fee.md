@@ -8,6 +8,6 @@
 
 **Fix.** In a recovery only the stake decides `NotWorthFee`; otherwise the channel stays open, and the sweep waits.
 
-**Open.** The outputs stay. Taking each input that exceeds its own fee [lost more](payout_with_marginal_inputs.md), and was undone.
+**Open.** The outputs stay. Taking each input that exceeds its own fee [lost more](payout_with_marginal_inputs.md), and was undone. A separate payout of them exceeds the devices' cap.
 
 **Tests.** The cases `operator/sweep_omits_small_outputs` (expected to fail) and `operator/sweep_abandons_underpaying_mutual_close`.

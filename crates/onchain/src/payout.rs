@@ -16,6 +16,10 @@ use crate::mempool::find_spender;
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
+/// How many inputs that cannot pay for a payout of their own are added to one of larger inputs.
+/// A replacement can pay more for each than its value.
+const MAX_MERGED_INPUT_COUNT: usize = 3;
+
 /// The result of [`Wallet::drain`].
 #[derive(Debug, Default)]
 pub struct Drain {
@@ -40,12 +44,15 @@ struct DrainPass<'a> {
     spender_txids: VecDeque<Txid>,
     /// The entries of the visited ones whose change can pay for them.
     parents: BTreeMap<Txid, MempoolEntry>,
+    /// The accounts with an unconfirmed payout of an input that satisfies [`is_large_input`].
+    large_payout_accounts: Vec<Account>,
     drain: Drain,
 }
 
 impl Wallet {
     /// Pays every confirmed output of `accounts` that is worth its fee to `destination`, which must be
     /// that of the active recovery plan. Call it once no channel needs them for fees.
+    /// An account's small outputs are paid by a later call, once the payout of its large ones has confirmed.
     ///
     /// A payout in the mempool is replaced if it pays another script, or less than the estimate. So is
     /// an underpaying transaction that pays one of `funding_scripts`, whose channel would only have to
@@ -74,28 +81,36 @@ impl Wallet {
                 .collect(),
             spender_txids: spender_txids.into_iter().collect(),
             parents: BTreeMap::new(),
+            large_payout_accounts: Vec::new(),
             drain: Drain::default(),
         };
         pass.drain.outpoints.extend(pass.outputs.keys());
-        let input_fee_sat = compute_fee_sat(feerate, WALLET_INPUT_WEIGHT);
+        let target = FeeTarget::new(feerate, None, None);
+        let mut small_batches = Vec::new();
         for &account in accounts {
             let unspent = (outputs.iter())
                 .filter(|output| output.account == account && output.spending_txid.is_none());
-            let mut inputs = Vec::from_iter(unspent.map(|output| output.input));
-            // The cap applies to each input, because a replacement keeps all inputs at a higher feerate.
-            inputs.retain(|input| {
-                input_fee_sat <= pass.limits.compute_max_claim_fee_sat(input.value_sat)
-            });
-            inputs.sort_by_key(|input| Reverse(input.value_sat));
-            for batch in inputs.chunks(MAX_SPEND_INPUT_COUNT) {
-                let target = FeeTarget::new(feerate, None, None);
-                let result = pass.send_payout(account, batch, target).await;
-                pass.drain.errors.extend(result.err());
+            let inputs = Vec::from_iter(unspent.map(|output| output.input));
+            for batch in partition_inputs(inputs, feerate, &pass.limits) {
+                if is_large_input(&batch[0], &pass.limits) {
+                    pass.large_payout_accounts.push(account);
+                    let result = pass.send_payout(account, &batch, target).await;
+                    pass.drain.errors.extend(result.err());
+                } else {
+                    small_batches.push((account, batch));
+                }
             }
         }
         while let Some(txid) = pass.spender_txids.pop_front() {
             let result = pass.bump_spender(txid).await;
             pass.drain.errors.extend(result.err());
+        }
+        // A rise of the estimate can make these irreplaceable, so they use the latest one possible.
+        for (account, batch) in small_batches {
+            if !pass.large_payout_accounts.contains(&account) {
+                let result = pass.send_payout(account, &batch, target).await;
+                pass.drain.errors.extend(result.err());
+            }
         }
         Ok(pass.drain)
     }
@@ -129,6 +144,9 @@ impl DrainPass<'_> {
             target = target.map(|target| target.with_fee_parent(parent));
         }
         if is_payout {
+            if (inputs.iter()).any(|input| is_large_input(input, &self.limits)) {
+                self.large_payout_accounts.push(account);
+            }
             if !self.send_payout(account, &inputs, target).await? && target.is_some() {
                 return Err(OnChainError::AwaitingBlock(format!(
                     "no fee within the caps replaces payout {txid}"
@@ -225,6 +243,102 @@ impl DrainPass<'_> {
     }
 }
 
+/// Returns whether a payout of only `input` is within the caps at `max_bump_feerate_per_kw`.
+fn is_large_input(input: &WalletInput, limits: &Limits) -> bool {
+    let max_fee_sat = limits.compute_max_bump_fee_sat(compute_wallet_spend_weight(1, 1));
+    is_fee_allowed(max_fee_sat, input.value_sat, limits)
+}
+
+/// Returns the inputs of each payout at `feerate`, in descending order of value.
+///
+/// A replacement keeps all inputs. So a batch has either large inputs, or values within a factor of 2,
+/// for which a `max_claim_fee_percent` of up to 50 keeps the fee of each input below its value.
+fn partition_inputs(
+    mut inputs: Vec<WalletInput>,
+    feerate: FeeRate,
+    limits: &Limits,
+) -> Vec<Vec<WalletInput>> {
+    let input_fee_sat = compute_fee_sat(feerate, WALLET_INPUT_WEIGHT);
+    inputs.retain(|input| input_fee_sat <= limits.compute_max_claim_fee_sat(input.value_sat));
+    inputs.sort_by_key(|input| Reverse(input.value_sat));
+    let mut batches: Vec<Vec<WalletInput>> = Vec::new();
+    let mut remaining = &inputs[..];
+    while let Some(largest) = remaining.first() {
+        let input_count = remaining.partition_point(|input| {
+            if is_large_input(largest, limits) {
+                is_large_input(input, limits)
+            } else {
+                input.value_sat >= largest.value_sat.div_ceil(2)
+            }
+        });
+        let batch;
+        (batch, remaining) = remaining.split_at(input_count.min(MAX_SPEND_INPUT_COUNT));
+        let weight = compute_wallet_spend_weight(batch.len(), 1);
+        let fee_sat = compute_fee_sat(feerate, weight).min(limits.compute_max_bump_fee_sat(weight));
+        let value_sat = batch.iter().map(|input| input.value_sat).sum();
+        if is_fee_allowed(fee_sat, value_sat, limits) {
+            batches.push(batch.to_vec());
+            continue;
+        }
+        if let Some(previous) = batches.last_mut() {
+            let merged_count = MAX_MERGED_INPUT_COUNT.min(MAX_SPEND_INPUT_COUNT - previous.len());
+            previous.extend(batch.iter().chain(remaining).take(merged_count));
+        } else if !remaining.is_empty() {
+            // Without a larger payout, only all remaining inputs together can reach the dust limit.
+            batches.push(Vec::from_iter(
+                inputs.iter().copied().take(MAX_SPEND_INPUT_COUNT),
+            ));
+        }
+        break;
+    }
+    batches
+}
+
 fn is_fee_allowed(fee_sat: u64, value_sat: u64, limits: &Limits) -> bool {
     value_sat >= fee_sat + DUST_LIMIT_SAT && fee_sat <= limits.compute_max_claim_fee_sat(value_sat)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn partition_values(values_sat: &[u64], sat_per_vb: u32) -> Vec<Vec<u64>> {
+        let inputs = Vec::from_iter(values_sat.iter().map(|&value_sat| WalletInput {
+            outpoint: OutPoint::null(),
+            value_sat,
+        }));
+        let feerate = FeeRate::from_sat_per_vb_u32(sat_per_vb);
+        (partition_inputs(inputs, feerate, &Limits::default()).iter())
+            .map(|batch| Vec::from_iter(batch.iter().map(|input| input.value_sat)))
+            .collect()
+    }
+
+    #[test]
+    fn small_inputs_share_a_payout_only_within_a_factor_of_two() {
+        assert_eq!(
+            partition_values(&[50_000, 9_000_000, 49_999, 120_000, 100_000, 11_000], 100),
+            [
+                vec![9_000_000, 120_000],
+                vec![100_000, 50_000],
+                vec![49_999]
+            ]
+        );
+    }
+
+    #[test]
+    fn at_most_three_inputs_that_cannot_pay_for_a_payout_join_a_larger_one() {
+        assert_eq!(
+            partition_values(&[9_000_000, 12_000, 12_000, 12_000, 12_000], 100),
+            [[9_000_000, 12_000, 12_000, 12_000]]
+        );
+        assert!(partition_values(&[12_000], 100).is_empty());
+    }
+
+    #[test]
+    fn batches_respect_the_input_limit() {
+        let mut values_sat = vec![200_000; 2 * MAX_SPEND_INPUT_COUNT];
+        values_sat.push(12_000);
+        let input_counts = Vec::from_iter(partition_values(&values_sat, 100).iter().map(Vec::len));
+        assert_eq!(input_counts, [MAX_SPEND_INPUT_COUNT; 2]);
+    }
 }

@@ -7,7 +7,6 @@ With --control it has only the first.
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"status=0 .*paid_sat=17\d{6},"
 DEVICE_INDEXES = (0, 1, 2)
 
 

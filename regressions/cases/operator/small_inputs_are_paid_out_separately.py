@@ -1,0 +1,47 @@
+"""`recover sweep` must pay small outputs after the large one, and not replace that payout at more than their value.
+
+The wallet has one output of 20,000,000 sat and 20 of 14,000 sat, which cost 5,750 sat each. While those are in the
+mempool, the estimate rises from 100 to 400 sat/vB, and falls again. With --control it stays at 100 sat/vB.
+"""
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
+
+DEVICE_INDEXES = (0, 1, 2)
+
+
+def set_feerate(cluster, sat_per_vb):
+    cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": sat_per_vb, "mining_sat_per_vb": sat_per_vb})
+
+
+def check_payout(cluster, is_control):
+    fund_address = cluster.fund_address
+    cluster.fund_address = lambda *_: None
+    cluster.set_up(slot_pool_size=4)
+    fund_address(cluster.wallet_address, 20_000_000, 1)
+    fund_address(cluster.wallet_address, 14_000, 20)
+    for index in DEVICE_INDEXES:
+        cluster.start_voter(f"device{index}")
+    set_feerate(cluster, 100)
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no payout")
+    cluster.mine_blocks(1)
+    if (wallet_sat := cluster.get_balance(cluster.wallet_address)) != 280_000:
+        return False, "280,000 sat in the wallet after the first payout", f"{wallet_sat=}"
+    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no second payout")
+    if not is_control:
+        set_feerate(cluster, 400)
+        require_true(wait_until(lambda: "no fee within the caps" in cluster.read_log("sweep"), 60), "no warning")
+        set_feerate(cluster, 100)
+    status = mine_until_exit(cluster, "sweep", 300)
+    paid_sat, wallet_sat = map(cluster.get_balance, (DESTINATION, cluster.wallet_address))
+    return (
+        (status, wallet_sat) == (0, 0) and paid_sat >= 20_145_000,
+        "exit status 0, an empty wallet and payouts of at least 20,145,000 sat",
+        f"{status=} after at most 300 blocks, {paid_sat=}, {wallet_sat=}: {cluster.read_last_line('sweep')}",
+    )
+
+
+run_scenario(check_payout)

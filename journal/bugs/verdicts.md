@@ -510,3 +510,33 @@ A later row overrides an earlier one, and the README's known issues override bot
 | rotation retest | lead | the unconfirmed case of `unfinished_opening_step_on_which_funds_*` | fixed | `step_past_ready_with_an_unconfirmed_funding_leaves_only_a_close` asserts the limit, the refusal of the step after the funding confirms, and the close. |
 | rotation retest | lead | outages end an amendment's 20 s period, and docs/policy.md omits that | not tried | It is not part of the rotation. |
 | rotation retest | lead | outdated known issues in the README | not tried | The README is updated separately. |
+| leads retest | find | A forbidden funding stays `UNAVAILABLE` | fixed | `gateway/refused_funding_stays_unavailable`, for the terms and for a lowered `daily_fee_limit_sat`. |
+| leads retest | find | A lagging gateway records a refused offer | fixed | `gateway/lagging_gateway_records_refused_offer`. That part of the earlier fix is undone. |
+| leads retest | find | `channel_reestablish` is never answered | fixed | `node/reestablish_is_never_answered`. |
+| leads retest | find | `GetChannel` denies a stale view | fixed | `gateway/lagging_gateway_reports_current_view`. |
+| leads retest | find | A clock step above 3 hours blocks payments | fixed | `node/clock_step_blocks_payments`. Only the client changed, and it drops charges no earlier than before. |
+| leads retest | find | A clock step below 3 hours blocks payments for at most its length | open | `clock_step_below_the_maximum_tip_age_blocks_no_payment`. Lapsing only by the tip's time would lengthen every charge; it was not tried. |
+| leads retest | lead | docs/node.md lacks the rules for `error` | fixed | Both are in the table of departures. No test. |
+| leads retest | weak test | `closed_channel_is_logged_as_delayed` | fixed | It watches for 13 s, above the warning's delay of 10 s. |
+| leads retest | weak test | `reestablish_fails_shallow_mutual_close` | fixed | It also reorganizes the close, and reads until the node disconnects. |
+| leads retest | weak test | `refused_funding_keeps_charge` | fixed | It makes up to five attempts to reach the devices' refusal, and still passes if none does. |
+| leads retest | weak test | `cancelled_setup_keeps_reservation` | fixed | Its timeouts grow from 0.3 s to 3 s. |
+| leads retest | weak test | `deferred_step_releases_its_permit_and_continues` | open | A client test with 4,096 deferred reservations had not reached half of them after 40 s, and was dropped. The call sites have no test. |
+| recovery retest | recovery3 find | a claim takes an unaccepted duplicate | fixed | The cases `claim_takes_unaccepted_duplicate` and `recovery_takes_unaccepted_duplicate`. |
+| recovery retest | recovery3 find | a gateway's claim closes a duplicate's channel | fixed | The case `gateway_claim_closes_duplicate_channel`. |
+| recovery retest | recovery3 find | a payout at its fee cap is never replaced | fixed | The case `payout_at_fee_cap_is_never_replaced`. The rule that caused it is undone, which reopens `sweep_omits_small_outputs`. |
+| recovery retest | recovery3 find | a replaced payout overpays for small inputs | fixed | The case `payout_replacement_overpays_for_small_inputs`. |
+| recovery retest | recovery3 find | the same for inputs worth twice their first fee | open | It predates the undone rule; no fix was tried. The case `payout_replacement_keeps_uneconomic_inputs` is expected to fail. |
+| recovery retest | recovery3 find | a force close sends no `error` | fixed | The case `force_close_sends_no_error`. |
+| recovery retest | recovery3 lead 2 | an unaccepted duplicate counts toward the stake | fixed | By reading: a gateway or watchtower no longer has that rule. |
+| recovery retest | recovery3 leads 1, 3 to 6 | evicted claim, empty reserve, top-up, untested refusals, fuzz seed 512 | not tried | |
+| gateway retest | t-followups | repeated refusal ends a later payment | fixed | `gateway/repeated_refusal_ends_later_payment`. By reading, a refusal that ended no payment is forgotten in a restart, so its first repetition then ends a payment; a fulfillment still records all parts. |
+| gateway retest | t-followups | concurrent refusal keeps an accepted part | fixed | `gateway/concurrent_refusal_keeps_accepted_part`; it failed in 1 of 2 runs without the fix. |
+| gateway retest | t-followups | settled breach fulfills failed parts | fixed | `gateway/settled_breach_fulfills_failed_parts`. `pay` shares the resolver, but was not run after a settled breach. |
+| gateway retest | t-followups lead | an unrelated HTLC's refusal refuses the accepted parts | fixed | For the loss: `gateway/unrelated_refusal_loses_parts`. That refusal still ends the payment. |
+| gateway retest | t-followups lead | control of `undetermined_receipt_splits` | fixed | The control omits the expiry and the pause, and requires two fulfillments. |
+| gateway retest | t-followups lead | amendments test lost two cases | fixed | `consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys` checks a replaced key and an added operator without a suspension again. |
+| receipts retest | unseen_claim_fails_paid_invoice | An unfinished ledger search counts as no claim | fixed | `node/unseen_claim_fails_paid_invoice` failed before the fix and passes with it; also the client's `no_part_of_a_complete_record_fails_during_a_ledger_search`. |
+| receipts retest | unconfirmed_claim_loses_other_parts | A restart forgets a claim that never confirmed | fixed | `node/unconfirmed_claim_loses_other_parts` failed before the fix and passes with it. By reading, the loss remains if a rotation or lost disks also leave the record unknown; that has no test. |
+| recovery retest | payout | a replacement keeps inputs that cost more than their value | fixed | `operator/payout_replacement_keeps_uneconomic_inputs` and `operator/small_inputs_are_paid_out_separately`. By reading, up to three inputs of a payout can still be overpaid, and more with `max_claim_fee_percent` above 50. |
+| recovery retest | operator3 lead 1 | outputs above their fee are left behind | open | Separate payouts do not fix it: one of only those outputs exceeds the devices' cap. `operator/sweep_omits_small_outputs` is expected to fail. |

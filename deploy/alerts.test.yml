@@ -337,7 +337,7 @@ tests:
             exp_annotations: { summary: "The fee reserve is empty, or fee_reserve_sat is 0. Forwards are refused." }
   - interval: 1m
     input_series:
-      - { series: 'lnquorum_coordinator_fee_reserve_balance_sat', values: 1000+0x70 999+0x80 }
+      - { series: 'lnquorum_coordinator_fee_reserve_balance_sat', values: 950+0x70 949+0x80 }
       - { series: 'lnquorum_coordinator_fee_reserve_target_sat', values: 1000+0x151 }
     alert_rule_test:
       - { alertname: LnquorumFeeReserveLow, eval_time: 70m }
@@ -345,7 +345,7 @@ tests:
         eval_time: 140m
         exp_alerts:
           - exp_labels: { severity: warning }
-            exp_annotations: { summary: "The fee reserve is below fee_reserve_sat." }
+            exp_annotations: { summary: "The fee reserve is below 95% of fee_reserve_sat." }
   - interval: 1m
     input_series:
       - { series: 'lnquorum_node_allowances_sat', values: 800+0x70 801+0x80 }

@@ -147,12 +147,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The fee reserve is empty, or fee_reserve_sat is 0. Forwards are refused."
+      # The splits of a deposit cost less than 5% of it.
       - alert: LnquorumFeeReserveLow
-        expr: max(lnquorum_coordinator_fee_reserve_balance_sat) < max(lnquorum_coordinator_fee_reserve_target_sat)
+        expr: max(lnquorum_coordinator_fee_reserve_balance_sat) < 0.95 * max(lnquorum_coordinator_fee_reserve_target_sat)
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "The fee reserve is below fee_reserve_sat."
+          summary: "The fee reserve is below 95% of fee_reserve_sat."
       - alert: LnquorumFeeReserveBusy
         expr: lnquorum_node_allowances_sat > 0.8 * lnquorum_node_allowance_limit_sat
         for: 5m

@@ -13,14 +13,12 @@ An honest node needs 380 sat/vB for that, and a hostile one 60.
 
 **Still open.**
 
-- The larger forward is signed after the fee. A hostile node can choose that order (`onchain/decoy_close_blocks_subsequent_forward`).
-- The estimate is overstated, and the limited close needs over 461,000 sat (`onchain/overstated_estimate_limits_large_close`). This is the fix's cost. Until the next block, a watchtower sees the same as in the symptom, and it now prefers the larger forward.
+- While the reserve is not [split](reserve_split.md), a larger forward that is signed after the fee is lost. So is a limited close that needs over 461,000 sat under an overstated estimate, which is this fix's cost.
 - Before Core 31, a replacement must also exceed [the holder's own feerate](capped_claim_keeps_input.md).
 
 | Rejected, by reasoning | Why |
 |---|---|
 | The limit holds without a larger HTLC | It stops the hostile order, but an honest node could lose its only forward. |
 | The first fee splits the reserve | Its outputs are unusable until it confirms, and this close never does. |
-| A separate split after each deposit | It removes the cause for an honest node, and is the next thing to try. Devices sign no such transaction, so it needs a new request with its own bound on fees. A hostile node could still use one close for each output. |
 
 **Tests.** `onchain/capped_close_blocks_later_forward`, `onchain/capped_closes_block_both_outputs` and `onchain/decoy_close_blocks_pending_forward`.

@@ -12,5 +12,5 @@
 
 **Test.** `onchain/closes_split_below_accurate_estimate`.
 
-**Still open.** If blocks take nearly what a close's cap buys and the estimate is higher, each split misses a block, and about half of 28 forwards are lost (`onchain/capped_claims_outnumber_outputs`).
+**Still open.** If blocks take nearly what a close's cap buys and the estimate is higher, each split misses a block, and about half of 28 forwards are lost unless the reserve is [split](reserve_split.md) (`onchain/unsplit_reserve_delays_capped_claims`).
 It needs [a split in advance](capped_close_blocks_later_forward.md).

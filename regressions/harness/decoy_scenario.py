@@ -36,35 +36,53 @@ def create_decoy(source, decoy, height):
         route_htlcs(source, decoy, [113], DECOY_SAT * 1000, height + 45)
 
 
-def create_paid_forward(incoming, outgoing, expiry):
+def create_paid_forward(incoming, outgoing, expiry, forward_sat):
     preimage = b"\1" * 32
-    incoming.commit_updates(PEER, build_addition(FORWARD_SAT * 1000, expiry, preimage))
-    route_htlcs(incoming, outgoing, [0], FORWARD_SAT * 1000, expiry - 40)
-    outgoing.commit_updates(NODE, build_addition(FORWARD_SAT * 1000, expiry - 40, preimage, source_slot=incoming.slot))
+    incoming.commit_updates(PEER, build_addition(forward_sat * 1000, expiry, preimage))
+    route_htlcs(incoming, outgoing, [0], forward_sat * 1000, expiry - 40)
+    outgoing.commit_updates(NODE, build_addition(forward_sat * 1000, expiry - 40, preimage, source_slot=incoming.slot))
     outgoing.commit_updates(PEER, build_fulfillment(0, preimage))
 
 
-def check_forward(is_forward_first):
-    """Returns the result for `run_check`. Unless `is_forward_first`, the forward follows the decoy's highest fee."""
+def check_forward(
+    is_forward_first,
+    output_count=1,
+    forward_sat=FORWARD_SAT,
+    reserve_sat=RESERVE_SAT,
+    rejects_splits=False,
+    estimate_sat_per_vb=SAT_PER_VB,
+):
+    """Returns the result for `run_check`. Unless `is_forward_first`, the forward follows the decoy's highest fee.
+
+    The reserve has `output_count` equal outputs, and a decoy for each.
+    """
     with run_gateway_cluster() as cluster:
+        cluster.call_ledger("simsetsplitrejection", rejects_splits)
         directory = cluster.node_directory
         approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
         cluster.run_command("wallet", "withdraw", "--dir", directory, "--approval", approval)
         address = cluster.run_command("wallet", "address", "--dir", directory, "--fee-reserve")
-        cluster.fund_script(decode_taproot_address(address), RESERVE_SAT)
+        for _ in range(output_count):
+            cluster.fund_script(decode_taproot_address(address), reserve_sat // output_count)
         cluster.mine_blocks(1)
         gateway = cluster.start_gateway()
-        incoming, outgoing, source, decoy = (
+        incoming, outgoing, *decoy_channels = (
             GatewayChannel(cluster, PEER, 3_000_000, push_sat * 1000)
-            for push_sat in (0, 2_900_000, 0, DECOY_SAT + 113_000)
+            for push_sat in (0, 2_900_000) + (0, DECOY_SAT + 113_000) * output_count
         )
+        # This block confirms a split of the reserve.
+        wait_for_watchtower_passes(cluster)
+        cluster.mine_blocks(1)
         height = cluster.get_height()
         expiry = height + (75 if is_forward_first else 135)
         if is_forward_first:
-            create_paid_forward(incoming, outgoing, expiry)
-        create_decoy(source, decoy, height)
+            create_paid_forward(incoming, outgoing, expiry, forward_sat)
+        for source, decoy in zip(decoy_channels[::2], decoy_channels[1::2], strict=True):
+            create_decoy(source, decoy, height)
         gateway.kill_process()
-        cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": SAT_PER_VB, "estimate_sat_per_vb": SAT_PER_VB})
+        cluster.call_ledger(
+            "simsetbehavior", {"mining_sat_per_vb": SAT_PER_VB, "estimate_sat_per_vb": estimate_sat_per_vb}
+        )
         cluster.call_ledger("simmine", 48)
         for _ in range(12):
             wait_for_watchtower_passes(cluster)
@@ -72,14 +90,14 @@ def check_forward(is_forward_first):
         if not is_forward_first:
             wait_for_watchtower_passes(cluster)
             gateway = cluster.start_gateway()
-            create_paid_forward(incoming, outgoing, expiry)
+            create_paid_forward(incoming, outgoing, expiry, forward_sat)
             gateway.kill_process()
             cluster.call_ledger("simmine", expiry - 14 - cluster.get_height())
         commitment = incoming.peer.build_commitment(NODE, len(incoming.peer.parties[NODE].commitments) - 1)[0]
-        vout = [value_sat for value_sat, _ in commitment.outputs].index(FORWARD_SAT)
+        vout = [value_sat for value_sat, _ in commitment.outputs].index(forward_sat)
         htlc_outpoint, is_claimed = f"{commitment.compute_txid()[::-1].hex()}:{vout}", False
         while not is_claimed and cluster.get_height() < expiry:
             wait_for_watchtower_passes(cluster)
             cluster.call_ledger("simmine", 1)
             is_claimed = bool((cluster.call_ledger("simgetspend", htlc_outpoint) or {}).get("height"))
-        return is_claimed, f"the paid forward of {FORWARD_SAT} sat is claimed by its expiry", f"claimed {is_claimed}"
+        return is_claimed, f"the paid forward of {forward_sat} sat is claimed by its expiry", f"claimed {is_claimed}"

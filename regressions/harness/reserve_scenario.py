@@ -71,6 +71,7 @@ def list_unclaimed_amounts(cluster, forwards, feerates, funding_sat=1_000_000, f
     cluster.mine_and_wait(1)
     incomings, expiries = create_forwards(cluster, forwards, funding_sat)
     cluster.kill_participant("node")
+    wait_for_watchtower_passes(cluster)
     cluster.call_ledger("simmine", min(expiries) - START_BLOCKS - cluster.get_height())
     htlc_lists = [channel.list_htlc_outputs(NODE, channel.get_latest_number(NODE))[1] for channel in incomings]
     paid_htlcs = [max(htlcs, key=lambda htlc: htlc["amount_msat"]) for htlcs in htlc_lists]

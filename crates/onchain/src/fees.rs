@@ -17,7 +17,7 @@ use crate::relay::RelayHeights;
 const MAX_TARGET_BLOCKS: u32 = 64;
 /// What a replacement pays on top of the fees that it evicts: `incrementalrelayfee` of Core 29.0.
 /// Later releases require a tenth of it.
-const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
+pub(super) const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
 const ESTIMATE_LIFETIME: Duration = Duration::from_millis(200);
 /// The devices poll their estimates every 2 s, so they follow a rise within this time.
 const DEVICE_ESTIMATE_DELAY: Duration = Duration::from_secs(5);

@@ -33,6 +33,7 @@ mod query;
 mod record;
 mod relay;
 mod reserve_import;
+mod reserve_split;
 mod resolver;
 mod routes;
 mod scheduler;

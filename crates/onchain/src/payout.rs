@@ -170,7 +170,7 @@ impl DrainPass<'_> {
         Ok(())
     }
 
-    /// Queues the spends of the change of `parent`, and pays unspent change out if `is_underpaying`.
+    /// Queues the spends of the change of `parent`. Without one, it pays change out if `is_underpaying`.
     /// Returns whether the mempool then has such a child.
     async fn pay_change(
         &mut self,
@@ -181,6 +181,7 @@ impl DrainPass<'_> {
         let wallet = self.wallet;
         let (rpc, cluster) = (wallet.follower.get_rpc(), wallet.backend.get_cluster());
         let (txid, mut has_child) = (parent.compute_txid(), false);
+        let mut unspent = Vec::new();
         for (vout, output) in (0..).zip(&parent.output) {
             let is_paid = |account: &Account| *cluster.get_script(*account) == output.script_pubkey;
             let Some(account) = Account::ALL.into_iter().find(is_paid) else {
@@ -198,9 +199,19 @@ impl DrainPass<'_> {
                 has_child = true;
             // The devices sign a spend of a wallet output at index 0 only with a delay of one block.
             } else if is_underpaying && (account, vout) != (Account::Wallet, 0) {
-                let target = FeeTarget::new(self.feerate, None, None);
-                let target = target.map(|target| target.with_fee_parent(entry));
-                has_child |= self.send_payout(account, &[input], target).await?;
+                unspent.push((account, input));
+            }
+        }
+        // Each child would pay for the whole parent, and a split of the reserve has many outputs.
+        let target = FeeTarget::new(self.feerate, None, None);
+        let target = target.map(|target| target.with_fee_parent(entry));
+        for account in Account::ALL {
+            let owned = unspent.iter().filter(|(owner, _)| *owner == account);
+            let inputs = Vec::from_iter(owned.map(|(_, input)| *input));
+            if !has_child
+                && let Some(batch) = partition_inputs(inputs, self.feerate, &self.limits).first()
+            {
+                has_child = self.send_payout(account, batch, target).await?;
             }
         }
         Ok(has_child)

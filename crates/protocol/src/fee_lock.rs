@@ -90,6 +90,19 @@ pub struct FeeLockReport {
 }
 
 impl LockedFee {
+    /// Describes a split of the reserve's `outpoint`, which is confirmed at `input_height`. It has no
+    /// channel, so that input stands for all three outpoints.
+    pub fn from_split(outpoint: OutPoint, input_height: u32, fee_sat: u64) -> Self {
+        Self {
+            funding_outpoint: outpoint,
+            claimed_outpoint: outpoint,
+            is_anchor_spend: false,
+            fee_outpoint: outpoint,
+            input_height: Some(input_height),
+            fee_sat,
+        }
+    }
+
     /// Returns the depth of the spend of the claimed output, or of another commitment.
     pub fn find_spend_depth(&self, ledger: &dyn LedgerView) -> Option<u32> {
         let other_closing = (ledger.get_spend(&self.funding_outpoint))
@@ -103,17 +116,19 @@ impl LockedFee {
 
     /// Tells whether the fee is confirmed at `min_depth`, or can never confirm.
     fn has_ended(&self, ledger: &dyn LedgerView, min_depth: u32) -> bool {
+        // A balance that lacks the input of a split has paid its fee. After a reorganization it counts again.
+        let is_split = self.funding_outpoint == self.fee_outpoint;
         match self.find_spend_depth(ledger) {
             Some(depth) => depth >= min_depth,
             // A view drops a channel long after its close. It has then lost the fee input too.
             None => {
                 ledger.is_balance_known()
-                    && ledger.is_history_known(&self.funding_outpoint)
+                    && (is_split || ledger.is_history_known(&self.funding_outpoint))
                     && (self.input_height).is_some_and(|height| {
                         ledger.get_height() >= Some(height.saturating_add(min_depth))
                     })
                     && ledger.get_unspent_output(&self.funding_outpoint).is_none()
-                    && !ledger.is_known_spent(&self.funding_outpoint)
+                    && (is_split || !ledger.is_known_spent(&self.funding_outpoint))
                     && ledger.get_unspent_output(&self.fee_outpoint).is_none()
                     && ledger.get_height().is_some()
             }

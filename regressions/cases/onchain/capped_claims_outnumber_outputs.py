@@ -7,10 +7,9 @@ which a close pays only without an extra output. With `--control` they take 100 
 from onchain_harness import run_check
 from reserve_scenario import Forward, check_all_claimed
 
-EXPECTED_FAILURE = r"unclaimed at expiry: \[100000"
-
 
 def check_forwards(cluster, is_control):
+    cluster.call_ledger("simsetsplitrejection", False)
     return check_all_claimed(cluster, [Forward(100_000)] * 28, {14: (100 if is_control else 150, 177)})
 
 

@@ -6,6 +6,4 @@ With `--control` the decoy's route is left out.
 from decoy_scenario import check_forward
 from gateway_harness import run_check
 
-EXPECTED_FAILURE = r"claimed False"
-
 run_check(lambda: check_forward(is_forward_first=False))

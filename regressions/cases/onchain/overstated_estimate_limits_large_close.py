@@ -8,10 +8,9 @@ forward of 2,000,000 sat expires 10 blocks later. With `--control` there is no s
 from onchain_harness import run_check
 from reserve_scenario import Forward, check_all_claimed
 
-EXPECTED_FAILURE = r"unclaimed at expiry: \[1100000\] sat"
-
 
 def check_forward(cluster, is_control):
+    cluster.call_ledger("simsetsplitrejection", False)
     forwards = [Forward(1_100_000, pending_count=28)] + ([] if is_control else [Forward(2_000_000, expiry_offset=10)])
     return check_all_claimed(cluster, forwards, {14: (330, 380)}, funding_sat=3_000_000)
 

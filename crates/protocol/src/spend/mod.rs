@@ -9,6 +9,7 @@ mod caps;
 mod claims;
 mod draft;
 mod remote_balance;
+mod reserve_split;
 mod transfer;
 mod wallet;
 
@@ -104,6 +105,9 @@ pub enum Purpose {
         /// The fee of the transfer, which determines its txid.
         transfer_fee_sat: u64,
     },
+    /// Divides one output of the fee reserve into outputs with these values in sat, and change. The
+    /// node may not request it.
+    ReserveSplit(Vec<u64>),
 }
 
 /// An output of the wallet.
@@ -129,7 +133,8 @@ impl SpendRequest {
             Purpose::Withdrawal(_)
             | Purpose::WithdrawalPayout { .. }
             | Purpose::Drain(_)
-            | Purpose::RemoteBalance(_) => &[],
+            | Purpose::RemoteBalance(_)
+            | Purpose::ReserveSplit(_) => &[],
         }
     }
 
@@ -149,6 +154,11 @@ impl SpendRequest {
     /// device's estimate. So the node cannot build a version of a claim that a watchtower cannot
     /// replace or that a double spend withdraws. Only a shared anchor gets its fee from the wallet.
     pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
+        Rule::FeeReserve.require(
+            !matches!(self.purpose, Purpose::ReserveSplit(_)),
+            "a watchtower's key for a split of the fee reserve",
+            "the node's key",
+        )?;
         let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
@@ -237,6 +247,9 @@ impl SpendRequest {
                 wallet::draft_funding_bump(self, *slot, validation_context)?
             }
             Purpose::RemoteBalance(balance) => balance.draft_sweep(self, validation_context)?,
+            Purpose::ReserveSplit(values_sat) => {
+                reserve_split::draft_split(self, values_sat, validation_context)?
+            }
             Purpose::Drain(destination) => {
                 wallet::draft_drain(self, destination, validation_context)?
             }
@@ -252,7 +265,7 @@ impl SpendRequest {
             | Purpose::RemoteBalance(_)
             | Purpose::WithdrawalPayout { .. } => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
-            Purpose::Withdrawal(_) | Purpose::Drain(_) => true,
+            Purpose::Withdrawal(_) | Purpose::Drain(_) | Purpose::ReserveSplit(_) => true,
         };
         Rule::FeeReserve.require(
             self.account == Account::Wallet || may_spend_reserve,

@@ -95,7 +95,8 @@ impl Charge {
             | Purpose::Withdrawal(_)
             | Purpose::WithdrawalPayout { .. }
             | Purpose::Drain(_)
-            | Purpose::RemoteBalance(_) => return Ok(None),
+            | Purpose::RemoteBalance(_)
+            | Purpose::ReserveSplit(_) => return Ok(None),
         };
         let mut amount_sat = request.fee_sat;
         for &slot in slots {

@@ -1,15 +1,17 @@
 //! Withdrawals from more outputs than one transaction takes.
 
 use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
-use lnquorum_protocol::Cluster;
+use lnquorum_node::control::{AccountKind, EntryKind};
 use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Cluster, Limits};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
 use crate::admin::{amend_settings, approve_act};
-use crate::node::fixture::Fixture;
+use crate::node::accounting::read_history;
+use crate::node::fixture::{Fixture, wait_until};
 
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
 const OUTPUT_SAT: u64 = 5_000;
@@ -348,4 +350,51 @@ async fn console_shows_the_transfer_of_a_withdrawal_from_the_reserve() {
     ] {
         assert!(text.contains(expected), "{text}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn split_of_the_reserve_is_reported_by_withdraw_and_in_the_history() {
+    let deposit_sat = Limits::default().fee_reserve_sat;
+    let mut wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::FeeReserve, 1, deposit_sat)).await;
+    wallet.approve_withdrawal("before", "--all --fee-reserve");
+    (wallet.fixture.cluster.start(Process::Watchtower)).unwrap();
+    let ledger = &wallet.fixture.ledger;
+    wait_until("the split", async || {
+        (ledger.get_mempool_size().await.unwrap() == 1).then_some(())
+    })
+    .await;
+    (wallet.run_withdrawal("before").await)
+        .assert_status(PENDING_STATUS, "another transaction spends input");
+    ledger.mine(6).await.unwrap();
+    (wallet.run_withdrawal("before").await).assert_status(1, "which has paid 0 sat");
+
+    let reserve_sat = wallet.read_balances_sat().await[2];
+    let fee_msat = (deposit_sat - reserve_sat) as i64 * 1000;
+    assert!((1..=25_000_000).contains(&fee_msat), "{fee_msat}");
+    let entries = wait_until("the entry of the split", async || {
+        let mut entries = read_history(&wallet.fixture, "").await;
+        entries.retain(|entry| entry.account == AccountKind::FeeReserve && entry.amount_msat != 0);
+        (entries.len() == 2).then_some(entries)
+    })
+    .await;
+    let total_msat: i64 = entries.iter().map(|entry| entry.amount_msat).sum();
+    assert_eq!(total_msat, reserve_sat as i64 * 1000);
+    let split = (entries.iter()).find(|entry| entry.kind == EntryKind::Transfer);
+    assert_eq!(split.unwrap().fee_msat, -fee_msat);
+    wait_until("a status without a problem", async || {
+        let outcome = run_command(wallet.fixture.cluster.directory(), "status --dir node").await;
+        (outcome.stdout)
+            .starts_with("The cluster can forward, close and punish.")
+            .then_some(())
+    })
+    .await;
+
+    wallet.approve_withdrawal("after", "--all --fee-reserve");
+    let outcome = wallet.run_withdrawal("after").await;
+    let fee_sat = wallet.confirm_transactions(outcome).await;
+    assert_eq!(
+        wallet.read_balances_sat().await,
+        [reserve_sat - fee_sat, 0, 0]
+    );
 }

@@ -13,6 +13,7 @@ use lnquorum_protocol::{
 use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add, build_preimage};
 
 use super::AttackResult;
+use super::reserve_split::split_reserve;
 use super::testbed::*;
 
 pub fn amend_limits(testbed: &mut Testbed, change: impl FnOnce(&mut Limits)) {
@@ -160,6 +161,7 @@ fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
 #[test]
 fn allowances_follow_a_balance_below_the_limit() {
     let testbed = &mut Testbed::start();
+    split_reserve(testbed);
     amend_limits(testbed, |limits| limits.fee_reserve_sat = 2 * RESERVE_SAT);
     testbed.open_channels(2).unwrap();
     let other = Allowance {

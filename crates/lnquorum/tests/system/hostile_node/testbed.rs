@@ -46,7 +46,7 @@ pub struct Testbed {
     pub channels: BTreeMap<Slot, ScriptedChannel>,
     /// The wallet's initial outputs.
     pub deposits: [WalletInput; 2],
-    /// The fee reserve's initial output.
+    /// The fee reserve's initial output. The ledger rejects its split until [`Self::accept_splits`].
     pub reserve: WalletInput,
     /// The outputs from which all funds of both sides descend.
     pub root_outputs: Vec<(OutPoint, TxOut)>,
@@ -139,6 +139,7 @@ impl Testbed {
             value: Amount::from_sat(RESERVE_SAT),
             script_pubkey: node.cluster.get_script(Account::FeeReserve).clone(),
         };
+        runtime.block_on(ledger.set_split_rejection(true)).unwrap();
         let outputs = [deposit.clone(), deposit, reserve];
         let outpoints = runtime.block_on(ledger.fund(&outputs)).unwrap();
         let mut testbed = Self {
@@ -165,6 +166,12 @@ impl Testbed {
         testbed.relay_reports();
         testbed.mine(1);
         testbed
+    }
+
+    pub fn accept_splits(&self) {
+        (self.runtime)
+            .block_on(self.ledger.set_split_rejection(false))
+            .unwrap();
     }
 
     /// Targets all honest voters, and relays reports until none is starting.

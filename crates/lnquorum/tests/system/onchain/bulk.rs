@@ -69,6 +69,7 @@ async fn open_channels(count: usize, reserve_sat: u64) -> (Fixture, Vec<ChannelI
         value: Amount::from_sat(reserve_sat),
         script_pubkey: get_script(&fixture, Account::FeeReserve),
     };
+    fixture.ledger.set_split_rejection(true).await.unwrap();
     fixture.ledger.fund(&[deposit]).await.unwrap();
     let behavior = Behavior {
         mining_sat_per_vb: SPIKE_SAT_PER_VB,

@@ -1,0 +1,41 @@
+"""`recover sweep` must pay only once for an underpaying split of the fee reserve, which has 23 outputs.
+
+The feerate rises from 1 to 50 sat/vB after the split, and the watchtower is lost. With --control it confirms first.
+"""
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import Peers, decode_address, require_true, run_scenario, wait_until
+
+DEVICE_INDEXES, OUTPUT_COUNT = (0, 1, 2), 23
+# The split and one payout of all its outputs have about 2,450 vB. That payout can have 20 other inputs.
+MAX_FEE_SAT = 200_000
+
+
+def check_payout(cluster, is_control):
+    cluster.set_up(slot_pool_size=4)
+    cluster.start_all()
+    Peers(cluster, 1).open_channels([0])
+    cluster.call_ledger("simfund", [{"value": 30_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
+    cluster.mine_blocks(1)
+    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no split")
+    for name in ["node", "watchtower", *cluster.voters[3:]]:
+        cluster.stop_process(name)
+    (split_txid,) = cluster.call_ledger("getrawmempool")
+    if is_control:
+        cluster.mine_blocks(1)
+    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    status = mine_until_exit(cluster, "sweep", 600)
+    spends = [cluster.call_ledger("simgetspend", f"{split_txid}:{vout}") for vout in range(OUTPUT_COUNT)]
+    fee_sat = sum({spend["txid"]: spend["fee"] for spend in spends if spend}.values())
+    reserve_sat = cluster.get_balance(cluster.reserve_address)
+    return (
+        (status, reserve_sat) == (0, 0) and all(spends) and fee_sat <= MAX_FEE_SAT,
+        f"exit status 0, an empty reserve, and fees of at most {MAX_FEE_SAT} sat for the split's outputs",
+        f"{status=} after at most 600 blocks, {reserve_sat=}, {fee_sat=}",
+    )
+
+
+run_scenario(check_payout)

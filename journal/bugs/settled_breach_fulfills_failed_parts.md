@@ -6,6 +6,6 @@
 
 **Cause.** The voters delete the secret of a settled breach, so the resolver listed no offered output, and any preimage counted for all parts.
 
-**Fix.** It matches the outputs to the parts by amount and by the preimage in each spend. No spend shows an expiry, so of two parts that differ only in it, the lower ticket counts as claimed.
+**Fix.** It matches the outputs to the parts by amount and by the preimage in each spend. Parts that differ only in their expiry are [another bug](settled_breach_swaps_outcomes.md).
 
 **Test.** `gateway/settled_breach_fulfills_failed_parts`.

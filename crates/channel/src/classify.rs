@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::HashMap};
 
-use bitcoin::{ScriptBuf, Transaction, Witness};
+use bitcoin::{ScriptBuf, Transaction, Witness, XOnlyPublicKey, key::Parity};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::Point;
 
@@ -11,6 +11,7 @@ use crate::{
     commitment::map_htlcs,
     compute_payment_hash, get_shared_anchor_script,
     scripts::{build_anchor_tree, build_htlc_tree, build_second_level_tree},
+    taproot::hash_leaf,
 };
 
 /// The role of a commitment output.
@@ -47,6 +48,28 @@ pub fn extract_preimage(witness: &Witness, payment_hash: &[u8; 32]) -> Option<[u
 }
 
 impl ChannelContext {
+    /// Tells whether `witness` can spend an HTLC with `cltv_expiry`. It needs no per-commitment point:
+    /// the script of an HTLC-success has the key of the timeout leaf, and its control block that
+    /// leaf's hash. Any other witness admits every expiry.
+    pub fn admits_expiry(&self, witness: &Witness, cltv_expiry: u32) -> bool {
+        let compare_timeout_leaf = || {
+            let script = witness.taproot_leaf_script()?.script;
+            let instructions: Vec<_> = script.instructions().collect::<Result<_, _>>().ok()?;
+            // The preimage check has 6 instructions, and each of the 2 signature checks has 2.
+            let [_, _, _, _, _, _, _, _, counterparty_key, _] = instructions[..] else {
+                return None;
+            };
+            let x_only = XOnlyPublicKey::from_slice(counterparty_key.push_bytes()?.as_bytes());
+            let key = Point(x_only.ok()?.public_key(Parity::Even));
+            let leaf = self
+                .parameters()
+                .format
+                .build_timeout_leaf(&key, cltv_expiry);
+            Some((witness.taproot_control_block()?).ends_with(hash_leaf(&leaf).as_ref()))
+        };
+        compare_timeout_leaf().unwrap_or(true)
+    }
+
     /// Returns the `to_local` script on the commitment of `owner` with `point`.
     pub fn build_to_local_script(
         &self,

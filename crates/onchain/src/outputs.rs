@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut, Witness};
 use lnquorum_channel::{
     ANCHOR_SAT, Claim, Htlc, OutputKind, Side, compute_payment_hash, extract_preimage,
 };
@@ -92,11 +92,19 @@ pub(super) struct Outputs {
     unsettled_offers: BTreeSet<([u8; 32], u64, u32)>,
     /// The terms of each offered HTLC's output, and whether a block spends it with the preimage.
     offered_outputs: Vec<(OutputTerms, bool)>,
-    /// The sat of each output of a settled breach whose point is unknown, and the hash of the preimage
-    /// in its spend.
-    unidentified_outputs: Vec<(u64, Option<[u8; 32]>)>,
+    /// The outputs of a settled breach whose point is unknown.
+    unidentified_outputs: Vec<UnidentifiedOutput>,
     /// The payment hash of each offered HTLC that no block spends.
     pub unspent_offered_htlcs: BTreeMap<OutPoint, [u8; 32]>,
+}
+
+#[derive(Debug)]
+struct UnidentifiedOutput {
+    value_sat: u64,
+    /// The hash of the preimage in the output's spend.
+    claimed_hash: Option<[u8; 32]>,
+    /// The witness of that spend, if it has a preimage.
+    claim_witness: Option<Witness>,
 }
 
 impl Outputs {
@@ -134,7 +142,14 @@ impl Outputs {
                 }
                 // With a known point, the output is of no HTLC that the record has.
                 OutputKind::Unknown if claimed_hash.is_some() || breach.get_point().is_none() => {
-                    outputs.unidentified_outputs.push((value_sat, claimed_hash));
+                    let claim_witness = (spend.iter().flat_map(|spend| &spend.transaction.input))
+                        .find(|input| claimed_hash.is_some() && input.previous_output == outpoint)
+                        .map(|input| input.witness.clone());
+                    outputs.unidentified_outputs.push(UnidentifiedOutput {
+                        value_sat,
+                        claimed_hash,
+                        claim_witness,
+                    });
                 }
                 _ => {}
             }
@@ -180,9 +195,10 @@ impl Outputs {
             .count();
         match (equal_outputs.count(), outputs.count()) {
             _ if record.is_ticket_fulfilled(offered.ticket) => false,
-            (0, 0) => false,
+            // The claimed output is unidentified, so it may be that of `offered`.
+            (0, 0) if self.revealed_preimages.contains_key(payment_hash) => false,
             // A pending step can have moved its amount to the peer's balance.
-            (0, _) => record.find_preimage(payment_hash).is_none(),
+            (0, _) => !record.has_pending_fulfillment(offered.ticket),
             // This includes a claim in the mempool.
             (_, 1) => !self.revealed_preimages.contains_key(payment_hash),
             (equal_count, _) => {
@@ -198,8 +214,8 @@ impl Outputs {
         }
     }
 
-    /// Matches the unidentified outputs to the offered HTLCs with `payment_hash` by amount, because
-    /// no spend shows an expiry. The claimed outputs go to fulfilled HTLCs and then to low tickets.
+    /// Matches the unidentified outputs to the offered HTLCs with `payment_hash` by amount, and a claimed
+    /// one also by expiry. The claimed outputs go to fulfilled HTLCs and then to low tickets.
     fn infer_offered_outputs(
         &self,
         record: &ChannelRecord,
@@ -217,10 +233,19 @@ impl Outputs {
         let mut unmatched = BTreeMap::from_iter(offers);
         let mut inferred = Vec::new();
         for claimed_hash in [Some(*payment_hash), None] {
-            for &(value_sat, _) in
-                (self.unidentified_outputs.iter()).filter(|(_, hash)| *hash == claimed_hash)
+            for output in (self.unidentified_outputs.iter())
+                .filter(|output| output.claimed_hash == claimed_hash)
             {
-                let matched = (unmatched.extract_if(.., |_, terms| terms.1 == value_sat)).next();
+                let value_sat = output.value_sat;
+                let is_match = |terms: &OutputTerms| {
+                    terms.1 == value_sat
+                        && (output.claim_witness.iter().zip(&record.state.channel)).all(
+                            |(witness, channel)| {
+                                channel.setup.context.admits_expiry(witness, terms.2)
+                            },
+                        )
+                };
+                let matched = (unmatched.extract_if(.., |_, terms| is_match(terms))).next();
                 // The peer can claim an HTLC and then fail it, which removes it from the record.
                 let terms = (matched.map(|(_, terms)| terms))
                     .or(claimed_hash.map(|hash| (hash, value_sat, 0)));

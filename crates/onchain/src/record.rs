@@ -6,7 +6,7 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
     Backing, Channel, ClosingVersion, HtlcRouting, LiveHtlc, LocalCommitment, Operation, Outcome,
-    RemoteSecret, Route, SignedStep, SlotState, Ticket, Update,
+    RemoteSecret, Route, SignedStep, SlotState, Stage, Ticket, Update,
 };
 
 use crate::preimages::IncomingPreimages;
@@ -156,6 +156,34 @@ impl ChannelRecord {
             || (self.state.channel.iter())
                 .flat_map(|channel| &channel.tickets.fulfilled)
                 .any(|fulfillment| fulfillment.ticket == ticket)
+    }
+
+    /// Tells whether a pending step or a ballot's version fulfills the offered HTLC with `ticket`.
+    /// A version names no ids, so each HTLC that it lacks counts if it has that HTLC's preimage.
+    pub(super) fn has_pending_fulfillment(&self, ticket: Ticket) -> bool {
+        let is_fulfilled = |live: &LiveHtlc| {
+            let htlc = &live.htlc;
+            let is_preimage = |preimage| compute_payment_hash(preimage) == htlc.payment_hash;
+            let is_in_step = (self.list_pending_operations())
+                .flat_map(|operation| match operation {
+                    Operation::HoldLocal { updates, .. } => &updates[..],
+                    _ => &[],
+                })
+                .any(|update| {
+                    matches!(update, Update::Fulfill { htlc_id, preimage }
+                        if *htlc_id == htlc.id && is_preimage(preimage))
+                });
+            is_in_step
+                || self.ballot_versions.iter().any(|version| {
+                    live.removal.is_none()
+                        && live.stage >= Stage::Returned
+                        && !version.commitment.content.htlcs.contains(htlc)
+                        && version.preimages.iter().any(is_preimage)
+                })
+        };
+        (self.list_live_htlcs())
+            .filter(|live| live.get_backing().is_some_and(|(other, _)| other == ticket))
+            .any(is_fulfilled)
     }
 
     /// Returns the preimage of `payment_hash` if the state, a pending step or a ballot has it.

@@ -6,6 +6,6 @@
 
 **Cause.** The scanner tracked the outputs of every spend of a commitment, as if it were an HTLC transaction.
 
-**Fix.** It tracks them only if the spend has both parties' signatures. A peer's claim that pays our address directly is still a `sweep`, because it does move a commitment's output to the wallet.
+**Fix.** It tracks them only if the spend has both parties' signatures. A peer's claim that pays our address directly is [another bug](peer_claim_is_reported_as_sweep.md).
 
 **Test.** The case `node/peer_deposit_is_reported_as_sweep`.

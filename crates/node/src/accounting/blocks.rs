@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
+use std::{io, iter, mem};
 
+use bitcoin::opcodes::all::OP_CSV;
+use bitcoin::script::Instruction;
 use bitcoin::secp256k1::{Secp256k1, XOnlyPublicKey};
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{OutPoint, Transaction, TxOut, taproot};
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, taproot};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::Side;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::{ANCHOR_SAT, OutputKind, Side};
 use lnquorum_ledger::{Follower, LedgerView, RpcError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Channel, Phase, Slot, SlotState};
@@ -40,10 +42,33 @@ struct Output {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Owner {
     Account(AccountKind),
-    /// Either party, on a commitment of this channel.
+    /// Either party, on a commitment of this channel whose owner is unknown.
     Commitment(Slot),
     /// Either party, on an HTLC transaction that spends such an output.
     SecondStage(Slot),
+    /// Either party, on a commitment of this side.
+    IdentifiedCommitment(Slot, Side),
+    /// Either party, on an HTLC transaction that spends such an output.
+    IdentifiedSecondStage(Slot, Side),
+}
+
+impl Owner {
+    /// Returns the owner of the outputs of `commitment`, which closes the channel of `state`.
+    fn from_commitment(state: &SlotState, commitment: &Transaction) -> Self {
+        match identify_commitment(state, commitment) {
+            Some(side) => Self::IdentifiedCommitment(state.slot, side),
+            None => Self::Commitment(state.slot),
+        }
+    }
+
+    /// Returns the owner of the outputs of an HTLC transaction that spends an output of `self`.
+    fn get_second_stage(self) -> Option<Self> {
+        match self {
+            Self::Commitment(slot) => Some(Self::SecondStage(slot)),
+            Self::IdentifiedCommitment(slot, side) => Some(Self::IdentifiedSecondStage(slot, side)),
+            _ => None,
+        }
+    }
 }
 
 type Outputs = BTreeMap<Consensus<OutPoint>, Output>;
@@ -109,10 +134,10 @@ impl Scanner {
             });
             let closes = Vec::from_iter(follower.list_spent_outpoints().into_iter().filter_map(
                 |outpoint| {
-                    let slot = self.find_channel(outpoint)?.slot;
+                    let state = self.find_channel(outpoint)?;
                     Some((
                         outpoint,
-                        list_unspent_close_outputs(follower, slot, outpoint),
+                        list_unspent_close_outputs(follower, &state, outpoint),
                     ))
                 },
             ));
@@ -183,11 +208,11 @@ impl Scanner {
                 (node.client.cluster().get_script(account) == script).then_some(kind)
             })
         };
-        let outpoints = transaction.input.iter().map(|input| input.previous_output);
+        let mut outpoints = transaction.input.iter().map(|input| input.previous_output);
         let is_known = |outpoint| {
             self.outputs.contains_key(&Consensus(outpoint)) || self.find_channel(outpoint).is_some()
         };
-        if !outpoints.clone().any(is_known)
+        if !outpoints.any(is_known)
             && (transaction.output.iter())
                 .all(|output| find_account(&output.script_pubkey).is_none())
         {
@@ -200,8 +225,9 @@ impl Scanner {
         let (mut slot, mut closed, mut next_owner) = (None, None, None);
         // `None` if a foreign input contributes to the fee.
         let mut fee_msat = Some(0);
-        for outpoint in outpoints {
-            let mut amount_msat = None;
+        let mut has_own_claim = false;
+        for input in &transaction.input {
+            let (outpoint, mut amount_msat) = (input.previous_output, None);
             if let Some(output) = self.outputs.remove(&Consensus(outpoint)) {
                 self.writes.push(encode_write(
                     OUTPUT_TABLE,
@@ -213,19 +239,27 @@ impl Scanner {
                     Owner::Account(account) => {
                         *changes_msat.entry(account).or_default() -= output.amount_msat
                     }
-                    Owner::Commitment(owner) => {
-                        slot = Some(owner);
-                        next_owner =
-                            is_htlc_transaction(transaction).then_some(Owner::SecondStage(owner));
+                    Owner::Commitment(owner) | Owner::SecondStage(owner) => {
+                        (slot, has_own_claim) = (Some(owner), true);
                     }
-                    Owner::SecondStage(owner) => slot = Some(owner),
+                    Owner::IdentifiedCommitment(owner, side)
+                    | Owner::IdentifiedSecondStage(owner, side) => {
+                        slot = Some(owner);
+                        // We spend an anchor only together with an account's output.
+                        has_own_claim |= output.amount_msat > ANCHOR_SAT.cast_signed() * 1000
+                            && is_owner_spend(input) == (side == Side::Local);
+                    }
+                }
+                if let Some(second_stage) = output.owner.get_second_stage() {
+                    next_owner = is_htlc_transaction(transaction).then_some(second_stage);
                 }
             } else if let Some((entry, funding)) =
                 self.close_account(outpoint, Some(transaction), time_s)
             {
                 (slot, amount_msat) = (entry.key.slot, Some(funding.amount_msat));
                 let is_commitment = has_commitment_sequence(transaction);
-                next_owner = slot.filter(|_| is_commitment).map(Owner::Commitment);
+                next_owner =
+                    is_commitment.then(|| Owner::from_commitment(&funding.state, transaction));
                 closed = Some((entry, funding, is_commitment));
             }
             fee_msat = fee_msat
@@ -234,6 +268,10 @@ impl Scanner {
         }
 
         let has_account_input = !changes_msat.is_empty();
+        if !has_own_claim && !has_account_input && closed.is_none() {
+            // The peer's claim can pay an account's script, like any deposit.
+            (slot, fee_msat) = (None, None);
+        }
         let mut spend_kind = EntryKind::Transfer;
         let mut funded_slot = None;
         for (vout, output) in (0..).zip(&transaction.output) {
@@ -365,18 +403,55 @@ fn has_commitment_sequence(transaction: &Transaction) -> bool {
 /// Tells whether `spend` of a commitment's output has both parties' signatures. The outputs of any other
 /// spend belong to its sender alone.
 fn is_htlc_transaction(spend: &Transaction) -> bool {
+    spend.input.iter().any(has_two_signatures)
+}
+
+fn has_two_signatures(input: &TxIn) -> bool {
     // The script and the control block follow the signatures.
-    spend.input.iter().any(|input| {
-        input.witness.len() >= 4
-            && (input.witness.iter().take(2))
-                .all(|element| taproot::Signature::from_slice(element).is_ok())
-    })
+    input.witness.len() >= 4
+        && (input.witness.iter().take(2))
+            .all(|element| taproot::Signature::from_slice(element).is_ok())
+}
+
+/// Tells whether the owner of a commitment has made `input`, which spends an output of that commitment
+/// or of its HTLC transaction. Only the owner needs both signatures or a delay above one block.
+fn is_owner_spend(input: &TxIn) -> bool {
+    let is_delayed = input.witness.taproot_leaf_script().is_some_and(|leaf| {
+        let instructions = Vec::from_iter(leaf.script.instructions().flatten());
+        matches!(instructions[..], [.., delay, Instruction::Op(OP_CSV)] if delay.script_num() > Some(1))
+    });
+    is_delayed || has_two_signatures(input)
+}
+
+/// Returns the owner of `commitment`, if a balance output proves it and [`is_owner_spend`] applies.
+fn identify_commitment(state: &SlotState, commitment: &Transaction) -> Option<Side> {
+    let channel = state.channel.as_ref()?;
+    let context = &channel.setup.context;
+    channel.check_distinct_keys().ok()?;
+    let number = context.extract_commitment_number(commitment)?;
+    let remote_point = (number.checked_sub(channel.history.count)).and_then(|index| {
+        channel
+            .remote_points
+            .get(usize::try_from(index).ok()?)
+            .copied()
+    });
+    let local_point = state.get_point(number).map(|point| point.point);
+    let has_balance = |&(side, point): &(Side, _)| {
+        let kinds = context.classify_outputs(commitment, side, point, &[]);
+        (kinds.iter().flatten())
+            .any(|kind| matches!(kind, OutputKind::ToLocal | OutputKind::ToRemote))
+    };
+    let candidates = [(Side::Local, local_point), (Side::Remote, remote_point)];
+    let [(side, _)] = Vec::from_iter(candidates.into_iter().filter(has_balance))[..] else {
+        return None;
+    };
+    (channel.parameters().get_contest_delay(side) > 1).then_some(side)
 }
 
 /// Lists the unspent outputs of the commitment that spends `funding_outpoint`, and of its HTLC transactions.
 fn list_unspent_close_outputs(
     follower: &Follower,
-    slot: Slot,
+    state: &SlotState,
     funding_outpoint: OutPoint,
 ) -> Vec<(OutPoint, Output)> {
     let mut transactions = BTreeMap::from_iter(
@@ -385,7 +460,9 @@ fn list_unspent_close_outputs(
             .map(|spend| (spend.transaction.compute_txid(), spend.transaction)),
     );
     let mut outputs = Vec::new();
-    for owner in [Owner::Commitment(slot), Owner::SecondStage(slot)] {
+    let first_owner =
+        (transactions.values().next()).map(|commitment| Owner::from_commitment(state, commitment));
+    for owner in iter::successors(first_owner, |owner| owner.get_second_stage()) {
         for (txid, transaction) in mem::take(&mut transactions) {
             for (vout, output) in (0..).zip(&transaction.output) {
                 let (outpoint, amount_msat) =

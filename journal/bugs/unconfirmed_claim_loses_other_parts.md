@@ -14,6 +14,8 @@ it may have been broadcast, so every reader claims the other parts. The evidence
 **Cost.** No reader can tell a replaced claim from none. If a part's channel closes in time, and the node and all watchtowers are down from a complete record until that
 part's expiry, the other parts are now claimed. That is the outage after a disclosure in docs/security.md. Nothing on an update's path.
 
-**Limit,** by reading. If a rotation or lost disks leave the record unknown before the restart, the other parts stay unclaimed.
+**Open.** If a rotation or lost disks leave the record unknown before the restart, the other parts stay unclaimed: `node/lost_disks_hide_unconfirmed_claim` is expected to fail.
+Counting an unknown record as complete would reveal the preimage for a part of the amount when no claim was ever made. The reader sees the same in both cases,
+so a fix needs the rejected mark, or heights that survive an adoption. Neither was built.
 
 **Test.** `node/unconfirmed_claim_loses_other_parts`.

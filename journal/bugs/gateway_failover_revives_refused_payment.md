@@ -10,6 +10,6 @@
 
 **Rejected.** Accepting a marked part again would need an order among one process's records, which a lying voter could otherwise replay.
 
-**Cost.** Two synced rounds for a refusal that ends a payment. A refusal without an accepted part writes nothing, and can be repeated.
+**Cost.** Two synced rounds for a refusal that ends a payment. A part that is refused without an accepted sibling can still pass.
 
 **Test.** `gateway/gateway_failover_revives_refused_payment`.

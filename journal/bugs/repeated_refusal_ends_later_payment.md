@@ -9,7 +9,7 @@
 **Fix.** A part's refusal ends a payment only the first time. A repetition only repeats the writes for the refused parts.
 A preimage for a refused part is recorded for all refused parts with its hash, because an unrelated HTLC's refusal can race with a fulfillment.
 
-**Limits, by reading.** If the gateway crashes between the writes for the refused part and for its siblings, those stay accepted until the caller fails them. So does a part that passes between two refusals of its sibling.
-A refusal that ended no payment is only in memory, so its first repetition after a restart ends a payment, which the caller may then fail.
+**Limit, by reading.** A part that passes between two refusals of its sibling is a later payment, and stays accepted until the caller fails it.
+A restart around a refusal is [another bug](restart_around_refused_part.md).
 
 **Test.** `gateway/repeated_refusal_ends_later_payment` and `gateway/unrelated_refusal_loses_parts`.

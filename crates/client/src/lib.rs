@@ -59,7 +59,7 @@ pub use log::step_log::{LogError, LogKey, LogWrite, MemoryLog, StepLog};
 pub use log::store_log::StoreLog;
 pub use options::ClientOptions;
 pub use preimages::{PreimageListing, RecordedPreimages};
-pub use receipts::{PartDecision, ReceiptStatus, ReportedReceipts};
+pub use receipts::{PartDecision, PartRecord, ReceiptStatus, ReportedReceipts};
 pub use records::SlotRecord;
 pub use signing::outputs::{CommitmentSignatures, PendingOutput, RevocationSecret};
 pub use steps::request::StepRequest;

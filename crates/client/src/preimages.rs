@@ -317,10 +317,7 @@ impl Client {
                 && !missing.is_empty()
                 && tallies.iter().any(PreimageTally::is_disputed)
             {
-                let mut deadline = *dispute_deadline.get_or_insert_with(|| self.compute_deadline());
-                if !missing.iter().any(|voter| self.is_responding(voter)) {
-                    deadline = deadline.min(Instant::now() + RECONNECT_TIMEOUT);
-                }
+                let deadline = self.compute_dispute_deadline(&mut dispute_deadline, missing);
                 next = read.exchange.receive(deadline).await;
             }
             let Some((voter, response)) = next else { break };
@@ -335,6 +332,19 @@ impl Client {
             }
         }
         Ok(tallies)
+    }
+
+    /// Returns until when a disputed read waits for the `missing` voters. The first call sets `max_deadline`.
+    pub(crate) fn compute_dispute_deadline(
+        &self,
+        max_deadline: &mut Option<Instant>,
+        missing: VoterSet,
+    ) -> Instant {
+        let deadline = *max_deadline.get_or_insert_with(|| self.compute_deadline());
+        match missing.iter().any(|voter| self.is_responding(voter)) {
+            true => deadline,
+            false => deadline.min(Instant::now() + RECONNECT_TIMEOUT),
+        }
     }
 
     /// Returns the reported preimages, after [`Self::apply_receipts`]. Also gives each of them to all

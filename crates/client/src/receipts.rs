@@ -12,9 +12,9 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, MIN_CLAIM_BLOCKS, Operation,
-    PreimageHeights, Receipt, ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response,
-    Rule, Slot, Source, Update,
+    EncryptedReceipt, HtlcPreimage, ISOLATED_REFUSAL_EXPIRY, MAX_RECEIPT_SOURCE_COUNT,
+    MIN_CLAIM_BLOCKS, Operation, PreimageHeights, Receipt, ReceiptDeadlines, ReceiptHeader,
+    ReceiptStage, Request, Response, Rule, Slot, Source, Update,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -40,10 +40,21 @@ pub enum ReceiptStatus {
 /// Whether a gateway has accepted an HTLC as a part of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PartDecision {
+    /// It was refused while its payment had no other part, so it can still be accepted.
+    IsolatedRefusal,
     /// A preimage for another part with its hash is recorded for it too.
     Accepted,
     /// Its payment was refused, so it must fail.
     Refused,
+}
+
+/// What the voters have recorded about a part.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PartRecord {
+    /// The latest decision.
+    pub decision: Option<PartDecision>,
+    /// The parts that its refusal names. Their own records may still be acceptances.
+    pub refused_siblings: BTreeSet<Source>,
 }
 
 /// The `min_expiry` of a refused part's record, which thus sorts after its acceptance.
@@ -63,9 +74,16 @@ struct ReceiptReports {
 impl ReceiptReports {
     /// Returns the number of voters that report the payment of `header`, at any stage.
     fn count_reporters(&self, header: &ReceiptHeader) -> usize {
-        let matches = self.reporters.iter().filter(|(other, _)| {
-            other.payment_hash == header.payment_hash && other.sources == header.sources
-        });
+        self.count_matching_reporters(|other| {
+            other.payment_hash == header.payment_hash
+                && other.sources == header.sources
+                && !other.is_isolated_refusal()
+        })
+    }
+
+    /// Returns the number of voters that report any header for which `is_match` holds.
+    fn count_matching_reporters(&self, is_match: impl Fn(&ReceiptHeader) -> bool) -> usize {
+        let matches = self.reporters.iter().filter(|(header, _)| is_match(header));
         (matches
             .flat_map(|(_, voters)| voters.iter())
             .collect::<VoterSet>())
@@ -107,18 +125,24 @@ impl Client {
 
     /// Stores on an update quorum the `decision` on `source`, with `htlc`, as a part of a payment whose
     /// preimage this process lacks. The record is an accepted receipt that encrypts the hash instead.
+    /// A refusal also names `refused_siblings`, as far as they fit, so that one write ends a payment.
     pub async fn record_payment_part(
         &self,
         source: Source,
         htlc: &Htlc,
         decision: PartDecision,
+        refused_siblings: &[Source],
     ) -> Result<()> {
+        // With `source` first, the record sorts after the acceptance of `source`.
+        let sources =
+            (std::iter::once(&source).chain(refused_siblings)).take(MAX_RECEIPT_SOURCE_COUNT);
         let header = ReceiptHeader {
             stage: ReceiptStage::Accepted,
             epoch: self.get_proposal_epoch().ok().map(|claim| claim.epoch),
             payment_hash: htlc.payment_hash,
-            sources: vec![source],
+            sources: sources.copied().collect(),
             min_expiry: match decision {
+                PartDecision::IsolatedRefusal => ISOLATED_REFUSAL_EXPIRY,
                 PartDecision::Accepted => htlc.cltv_expiry,
                 PartDecision::Refused => REFUSED_PART_EXPIRY,
             },
@@ -128,27 +152,52 @@ impl Client {
 
     /// Returns the latest [decision](Self::record_payment_part) on `source`, from a close quorum. A
     /// source of a receipt is accepted.
-    pub async fn read_payment_part(&self, source: Source) -> Result<Option<PartDecision>> {
+    pub async fn read_payment_part(&self, source: Source) -> Result<PartRecord> {
         let voter_count = self.cluster().quorums().close;
         let reports = (self.read_encrypted_receipts(source.slot, voter_count)).await?;
-        let receipts =
-            (reports.receipts.iter()).filter(|item| item.header.sources.contains(&source));
-        let decisions = receipts.filter_map(|encrypted| {
-            let header = &encrypted.header;
-            let (decision, reporter_count) = match header.min_expiry {
-                REFUSED_PART_EXPIRY => (
-                    PartDecision::Refused,
-                    reports.reporters[&remove_epoch(header)].len(),
-                ),
-                _ => (PartDecision::Accepted, reports.count_reporters(header)),
+        let has_refusal_reporters = |part: &Source| {
+            let is_refusal = |header: &ReceiptHeader| {
+                header.min_expiry == REFUSED_PART_EXPIRY && header.sources.contains(part)
             };
+            reports.count_matching_reporters(is_refusal) >= self.get_signer_count()
+        };
+        let (mut decisions, mut refused_siblings) = (Vec::new(), BTreeSet::new());
+        for encrypted in
+            (reports.receipts.iter()).filter(|item| item.header.sources.contains(&source))
+        {
+            let header = &encrypted.header;
             // Only a ciphertext authenticates an epoch.
-            match self.decrypt_secret(encrypted) {
-                Some(_) => Some((header.epoch, decision)),
-                None => (reporter_count >= self.get_signer_count()).then_some((None, decision)),
+            let is_authentic = self.decrypt_secret(encrypted).is_some();
+            let (decision, has_reporters) = if header.is_isolated_refusal() {
+                let reporter_count = reports.reporters[&remove_epoch(header)].len();
+                (
+                    PartDecision::IsolatedRefusal,
+                    reporter_count >= self.get_signer_count(),
+                )
+            } else if header.min_expiry == REFUSED_PART_EXPIRY {
+                refused_siblings.extend((header.sources.iter()).filter(|&part| {
+                    *part != source && (is_authentic || has_refusal_reporters(part))
+                }));
+                (PartDecision::Refused, has_refusal_reporters(&source))
+            } else {
+                let reporter_count = reports.count_reporters(header);
+                (
+                    PartDecision::Accepted,
+                    reporter_count >= self.get_signer_count(),
+                )
+            };
+            if is_authentic || has_reporters {
+                let epoch = header.epoch.filter(|_| is_authentic);
+                decisions.push((!header.is_isolated_refusal(), epoch, decision));
             }
-        });
-        Ok(decisions.max().map(|(_, decision)| decision))
+        }
+        let decision = decisions.into_iter().max().map(|(.., decision)| decision);
+        // A later receipt replaces the refusal of all its parts.
+        refused_siblings.retain(|_| decision == Some(PartDecision::Refused));
+        Ok(PartRecord {
+            decision,
+            refused_siblings,
+        })
     }
 
     /// Returns the receipts of replaced node keys that K voters of an update quorum report for `slot`.
@@ -378,6 +427,7 @@ impl Client {
         while let Some(reports) = reads.next().await.transpose()? {
             for encrypted in &reports.receipts {
                 let sources = match encrypted.header.min_expiry {
+                    _ if encrypted.header.is_isolated_refusal() => continue,
                     REFUSED_PART_EXPIRY => &mut refused,
                     _ => &mut accepted,
                 };
@@ -395,14 +445,23 @@ impl Client {
         let state = self.require_state(slot)?;
         let mut read = QuorumRead::start(self, Request::GetReceipts(slot), voter_count);
         let mut reported = ReceiptReports::default();
-        while let Some((voter, response)) =
-            read.receive_response("the receipts of a quorum").await?
-        {
+        let (mut missing, mut dispute_deadline) = (self.list_voters(), None);
+        // A recovery reads only its own devices.
+        let is_recovery = voter_count < self.cluster().quorums().close;
+        loop {
+            let mut next = read.receive_response("the receipts of a quorum").await?;
+            if next.is_none() && !is_recovery && self.has_disputed_receipt(&reported, missing.len())
+            {
+                let deadline = self.compute_dispute_deadline(&mut dispute_deadline, missing);
+                next = read.exchange.receive(deadline).await;
+            }
+            let Some((voter, response)) = next else { break };
             let Response::Receipts(receipts) = response else {
                 read.exchange.schedule_retry(voter);
                 continue;
             };
             read.add_reporter(voter);
+            missing.remove(voter);
             // An honest voter has one receipt for each HTLC, which bounds the decryptions.
             let mut htlc_ids = BTreeSet::new();
             for receipt in receipts.into_iter().rev() {
@@ -418,6 +477,17 @@ impl Client {
             }
         }
         Ok(reported)
+    }
+
+    /// Tells whether `missing_count` more voters can give K reporters to a receipt that needs them,
+    /// because its key was replaced. The voters that have responded without it may be lying.
+    fn has_disputed_receipt(&self, reports: &ReceiptReports, missing_count: usize) -> bool {
+        let threshold = self.get_signer_count();
+        reports.receipts.iter().any(|encrypted| {
+            let reporter_count = reports.count_reporters(&encrypted.header);
+            (reporter_count < threshold && threshold <= reporter_count + missing_count)
+                && self.decrypt_secret(encrypted).is_none()
+        })
     }
 
     fn decrypt_secret(&self, encrypted: &EncryptedReceipt) -> Option<[u8; 32]> {

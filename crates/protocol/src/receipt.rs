@@ -19,6 +19,9 @@ pub const MIN_CLAIM_BLOCKS: u32 = 2;
 /// Such a record may or may not have been timely, so a reader counts the voter as silent.
 pub const ADOPTED_RECORD_HEIGHT: u32 = u32::MAX;
 
+/// The `min_expiry` of an [isolated refusal](ReceiptHeader::is_isolated_refusal). No accepted HTLC has it.
+pub const ISOLATED_REFUSAL_EXPIRY: u32 = 0;
+
 /// Recorded preimages, each with the ledger's height at its first record, if that is known.
 pub type PreimageHeights = BTreeMap<HtlcPreimage, Option<u32>>;
 
@@ -118,6 +121,12 @@ impl ReceiptHeader {
     /// Returns the context that the ciphertexts authenticate.
     pub fn compute_digest(&self) -> Digest {
         hash_tagged("lnquorum/receipt/v1", self)
+    }
+
+    /// Tells whether this only records a gateway's refusal that has ended no payment. Such a record
+    /// replaces no other.
+    pub fn is_isolated_refusal(&self) -> bool {
+        self.stage == ReceiptStage::Accepted && self.min_expiry == ISOLATED_REFUSAL_EXPIRY
     }
 
     /// Lists the ids of the sources that `state` has with the invoice's hash.

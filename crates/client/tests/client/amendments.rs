@@ -178,7 +178,10 @@ fn forge_reports(cluster: &TestCluster, voters: &[VoterIndex], slot_report: &Slo
 }
 
 /// Replaces the node's key while voter 6 is down, and returns the old key and the new node.
-async fn replace_node_key(cluster: &mut TestCluster, old_node: &Client) -> (IdentityKey, Client) {
+pub async fn replace_node_key(
+    cluster: &mut TestCluster,
+    old_node: &Client,
+) -> (IdentityKey, Client) {
     sleep(Duration::from_secs(2)).await;
     old_node.shut_down().await;
     cluster.lock_host(6).drops_requests = true;

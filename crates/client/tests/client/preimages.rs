@@ -6,14 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join;
-use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::{Client, ClientError, ReceiptStatus};
+use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_client::{Client, ClientError, PartDecision, ReceiptStatus};
 use lnquorum_protocol::{
     HtlcPreimage, Missing, PreimageReport, Receipt, ReceiptStage, RecordKey, Refusal, Request,
     Response, Source, Update, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 
+use crate::amendments::replace_node_key;
 use crate::channel::{TestChannel, start_with_channel};
 use crate::cluster::{HEIGHT, TestCluster};
 
@@ -610,6 +611,84 @@ async fn receipt_survives_restarts_and_rolling_wipes_and_two_lying_voters_cannot
         }
         assert_eq!(read_receipts(&client, &receipt).await, [receipt]);
     }
+}
+
+/// Requires that a new node key finds a released receipt that voters 2 and 6 lack, and 0 and 1 hide.
+/// Voter 5, the third honest holder, responds after an update quorum.
+async fn check_hidden_receipt_of_a_replaced_key(is_holder_down: bool) {
+    let (mut cluster, client, receipt) = start_with_two_parts().await;
+    for voter in [2, 6] {
+        cluster.lock_host(voter).drops_requests = true;
+    }
+    for stage in [ReceiptStage::Accepted, ReceiptStage::Released] {
+        client.record_receipt(&receipt, stage).await.unwrap();
+    }
+    client.shut_down().await;
+    cluster.lock_host(2).drops_requests = false;
+    let (_, node) = replace_node_key(&mut cluster, &client).await;
+    cluster.lock_host(5).drops_requests = is_holder_down;
+    for voter in [0, 1] {
+        cluster.set_hook(voter, |_, mut response| {
+            if let Response::Receipts(receipts) = &mut response {
+                receipts.clear();
+            }
+            Some(response)
+        });
+    }
+    cluster.lock_host(5).round_trip = Duration::from_millis(300);
+    let slot = receipt.sources[0].slot;
+    let headers = node.read_undecryptable_receipts(slot).await.unwrap();
+    assert!(
+        !headers.is_empty(),
+        "the node would fail the parts of a released receipt"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lying_voters_cannot_hide_the_receipt_of_a_replaced_key() {
+    check_hidden_receipt_of_a_replaced_key(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node would fail the parts of a released receipt")]
+async fn two_lying_voters_and_a_stopped_one_cannot_hide_the_receipt_of_a_replaced_key() {
+    check_hidden_receipt_of_a_replaced_key(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_refusal_replaces_no_decision_and_a_refusal_names_its_siblings() {
+    let (mut cluster, client, receipt) = start_with_two_parts().await;
+    let (source, sibling) = (receipt.sources[0], receipt.sources[1]);
+    let state = client.get_state(source.slot).unwrap();
+    let channel = state.get_channel().unwrap();
+    let htlc = channel.find_htlc(Side::Remote, 0).unwrap().htlc;
+    let isolated = PartDecision::IsolatedRefusal;
+    for (decision, siblings, expected) in [
+        (isolated, vec![], isolated),
+        (PartDecision::Accepted, vec![], PartDecision::Accepted),
+        (isolated, vec![], PartDecision::Accepted),
+        (PartDecision::Refused, vec![sibling], PartDecision::Refused),
+        (isolated, vec![], PartDecision::Refused),
+    ] {
+        (client
+            .record_payment_part(source, &htlc, decision, &siblings)
+            .await)
+            .unwrap();
+        let record = client.read_payment_part(source).await.unwrap();
+        assert_eq!(record.decision, Some(expected));
+    }
+    (client
+        .record_payment_part(sibling, &htlc, isolated, &[])
+        .await)
+        .unwrap();
+    restart_voters(&cluster, &client, false).await;
+    assert!(client.list_receipt_sources(7).await.unwrap().is_empty());
+    let (_, node) = replace_node_key(&mut cluster, &client).await;
+    let record = node.read_payment_part(source).await.unwrap();
+    assert_eq!(record.decision, Some(PartDecision::Refused));
+    assert_eq!(record.refused_siblings, [sibling].into());
+    let record = node.read_payment_part(sibling).await.unwrap();
+    assert_eq!(record.decision, Some(isolated));
 }
 
 #[tokio::test(start_paused = true)]

@@ -64,7 +64,7 @@ pub(crate) struct Service {
     undecided_parts: Mutex<payment_parts::AcceptedParts>,
     /// The parts whose refusal has ended no payment, so that they can still pass. It is locked after
     /// `undecided_parts`.
-    unrecorded_refusals: Mutex<payment_parts::AcceptedParts>,
+    isolated_refusals: Mutex<payment_parts::AcceptedParts>,
 }
 
 impl Service {
@@ -85,7 +85,7 @@ impl Service {
             earlier_htlcs: Mutex::default(),
             refused_parts: Mutex::default(),
             undecided_parts: Mutex::default(),
-            unrecorded_refusals: Mutex::default(),
+            isolated_refusals: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lnquorum_channel::Side;
-use lnquorum_client::{Action, ClientError, PartDecision};
+use lnquorum_client::{Action, ClientError, PartDecision, PartRecord};
 use lnquorum_protocol::{
     HtlcPreimage, LiveHtlc, Outcome, Receipt, ReceiptStage, Rule, Slot, SlotState, Source,
 };
@@ -16,7 +16,8 @@ use tokio::time::timeout;
 use super::Service;
 use crate::error::{CallError, CallResult};
 
-/// How long a preimage waits for its receipt, which the voters' memory budget can refuse.
+/// How long a preimage waits for its receipt, which the voters' memory budget can refuse, and an
+/// isolated refusal for its record.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The payment hash of each accepted part.
@@ -43,19 +44,30 @@ impl Service {
                 .filter_map(|(&source, hash)| (*hash == payment_hash).then_some(source)),
         );
         for source in sources {
-            let decision = match self.find_unfailed_htlc(source) {
+            let record = match self.find_unfailed_htlc(source) {
                 Some(_) => self.client.read_payment_part(source).await?,
-                None => None,
+                None => PartRecord::default(),
             };
-            let mut parts = self.accepted_parts.lock();
-            let is_unread = self.earlier_htlcs.lock().remove(&source).is_some();
-            match decision.filter(|_| is_unread) {
-                Some(PartDecision::Accepted) => parts.insert(source, payment_hash),
+            let mut accepted = self.accepted_parts.lock();
+            if self.earlier_htlcs.lock().remove(&source).is_none() {
+                continue;
+            }
+            match record.decision {
+                // A sibling's refusal has named it.
+                _ if self.refused_parts.lock().contains_key(&source) => None,
+                Some(PartDecision::Accepted) => accepted.insert(source, payment_hash),
                 Some(PartDecision::Refused) => {
                     self.refused_parts.lock().insert(source, payment_hash)
                 }
+                Some(PartDecision::IsolatedRefusal) => {
+                    self.isolated_refusals.lock().insert(source, payment_hash)
+                }
                 None => None,
             };
+            for sibling in record.refused_siblings {
+                accepted.remove(&sibling);
+                self.refused_parts.lock().insert(sibling, payment_hash);
+            }
         }
         Ok(())
     }
@@ -90,14 +102,21 @@ impl Service {
             return Ok(());
         }
         self.check_part_unrefused(source)?;
-        self.record_decision(source, PartDecision::Accepted).await
+        self.record_decision(source, PartDecision::Accepted, &[])
+            .await
     }
 
-    async fn record_decision(&self, source: Source, decision: PartDecision) -> CallResult<()> {
+    async fn record_decision(
+        &self,
+        source: Source,
+        decision: PartDecision,
+        refused_siblings: &[Source],
+    ) -> CallResult<()> {
         let Some(live) = self.find_unfailed_htlc(source) else {
             return Ok(());
         };
-        let write = (self.client).record_payment_part(source, &live.htlc, decision);
+        let write =
+            (self.client).record_payment_part(source, &live.htlc, decision, refused_siblings);
         (self.client.run_while_available(write).await)
             .map_err(|error| CallError::from_action(&error, Action::Retry))
     }
@@ -107,7 +126,7 @@ impl Service {
         let mut parts = self.accepted_parts.lock();
         self.check_part_unrefused(source)?;
         self.undecided_parts.lock().remove(&source);
-        self.unrecorded_refusals.lock().remove(&source);
+        self.isolated_refusals.lock().remove(&source);
         parts.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
         parts
             .extend((self.find_unfailed_htlc(source)).map(|live| (source, live.htlc.payment_hash)));
@@ -115,7 +134,7 @@ impl Service {
     }
 
     /// Ends the payment of the refused `source`, also for a later process. `is_recorded` tells whether
-    /// the voters have an acceptance of `source`. A payment without another part leaves no record.
+    /// the voters have an acceptance of `source`. Without that or another part, `source` can still pass.
     /// A repeated refusal ends nothing, because the parts that have passed since are a later payment.
     pub(super) async fn refuse_payment(&self, source: Source, is_recorded: bool) -> CallResult<()> {
         let Some(payment_hash) =
@@ -127,28 +146,36 @@ impl Service {
             let mut accepted = self.accepted_parts.lock();
             let mut refused = self.refused_parts.lock();
             let mut undecided = self.undecided_parts.lock();
-            let mut unrecorded = self.unrecorded_refusals.lock();
+            let mut isolated = self.isolated_refusals.lock();
             undecided.remove(&source);
             let mut ended = Vec::new();
-            if !refused.contains_key(&source) && !unrecorded.contains_key(&source) {
+            if !refused.contains_key(&source) && !isolated.contains_key(&source) {
                 ended.extend(accepted.extract_if(.., |_, hash| *hash == payment_hash));
                 ended.extend(undecided.extract_if(.., |_, hash| *hash == payment_hash));
             }
             if ended.is_empty() && !is_recorded && !refused.contains_key(&source) {
-                unrecorded.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
-                unrecorded.insert(source, payment_hash);
-                return Ok(());
+                isolated.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
+                isolated.insert(source, payment_hash);
+                None
+            } else {
+                refused.extend(ended);
+                refused.insert(source, payment_hash);
+                refused.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
+                Some(Vec::from_iter((refused.iter()).filter_map(
+                    |(&part, hash)| (*hash == payment_hash && part != source).then_some(part),
+                )))
             }
-            refused.extend(ended);
-            refused.insert(source, payment_hash);
-            refused.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
-            Vec::from_iter((refused.iter()).filter_map(|(&part, hash)| {
-                (*hash == payment_hash && part != source).then_some(part)
-            }))
+        };
+        let Some(siblings) = siblings else {
+            // The record only tells a later process that the call is repeated, so no verdict depends on it.
+            let write = self.record_decision(source, PartDecision::IsolatedRefusal, &[]);
+            timeout(RECEIPT_TIMEOUT, write).await.ok();
+            return Ok(());
         };
         // `source` is first, so that a repeated call after a crash cannot pass without its siblings.
-        self.record_decision(source, PartDecision::Refused).await?;
-        let record_refusal = |part| self.record_decision(part, PartDecision::Refused);
+        self.record_decision(source, PartDecision::Refused, &siblings)
+            .await?;
+        let record_refusal = |part| self.record_decision(part, PartDecision::Refused, &[]);
         try_join_all(siblings.into_iter().map(record_refusal))
             .await
             .map(drop)

@@ -28,8 +28,10 @@ impl Voter {
         let mut htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
         htlc_ids.retain(|&htlc_id| {
             receipt.header.stage > ReceiptStage::Accepted
-                || (records.find_receipt(slot, htlc_id))
-                    .is_none_or(|stored| stored.header.stage == ReceiptStage::Accepted)
+                || (records.find_receipt(slot, htlc_id)).is_none_or(|stored| {
+                    stored.header.stage == ReceiptStage::Accepted
+                        && !receipt.header.is_isolated_refusal()
+                })
         });
         let settings = validation_context.settings;
         let sources = &receipt.header.sources;
@@ -75,12 +77,18 @@ impl Records {
     }
 
     /// Stores a reported `receipt` for those of its sources in `slot` that have none that sorts later.
+    /// An isolated refusal sorts first.
     pub(super) fn adopt_receipt(&mut self, slot: Slot, receipt: &Arc<EncryptedReceipt>) {
         if check_receipt_size(receipt).is_ok()
             && let Ok(certified) = self.require_certified(slot, 0)
         {
             let mut htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
-            htlc_ids.retain(|&htlc_id| self.find_receipt(slot, htlc_id) < Some(receipt));
+            htlc_ids.retain(|&htlc_id| {
+                self.find_receipt(slot, htlc_id).is_none_or(|stored| {
+                    (!stored.header.is_isolated_refusal(), stored)
+                        < (!receipt.header.is_isolated_refusal(), receipt)
+                })
+            });
             self.insert_receipt(slot, &htlc_ids, receipt);
         }
     }

@@ -62,7 +62,7 @@ pub(crate) enum RepeatedPayment {
     #[error("the payment is paid or in flight: an earlier attempt has not ended")]
     InFlight,
     #[error(
-        "the payment is paid or in flight: the outcome of an earlier attempt is not on this node's \
+        "the payment may be paid: the outcome of an earlier attempt is not on this node's \
          disk; if the recipient confirms that it failed, pay with an approval"
     )]
     Unknown,

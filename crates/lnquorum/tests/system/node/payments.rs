@@ -401,7 +401,7 @@ async fn part_with_an_unknown_outcome_needs_an_approval() {
     fixture.wait_until_idle(fixture.outgoing, 0).await;
     assert_refusal(
         payment.send(&fixture, Resolution::Fulfill, "").await,
-        "not on this node's disk",
+        "may be paid: the outcome of an earlier attempt is not on this node's disk",
     );
     let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
     assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);

@@ -12,9 +12,13 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::faulty_voter::write_behavior_file;
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
 use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Resolution};
+use tokio::time::timeout;
 
 use super::fixture::{Fixture, wait_until};
 use super::proxy::Sender;
+
+/// After this time without a vote, a delivered message counts as dropped by the node.
+const FIRST_VOTE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub const PARTITIONED: LinkConditions = LinkConditions {
     round_trip: Duration::ZERO,
@@ -226,10 +230,9 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
     )
     .unwrap()
     .approval;
-    let interception =
-        fixture
-            .proxy
-            .intercept_message(Sender::Peer, fixture.incoming, "commitment_signed");
+    let intercept_commitment =
+        || (fixture.proxy).intercept_message(Sender::Peer, fixture.incoming, "commitment_signed");
+    let mut interception = intercept_commitment();
     fixture
         .send_action(
             fixture.incoming,
@@ -238,11 +241,21 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
             },
         )
         .await;
-    let commitment = interception.await;
-    fixture.set_voter_links(0..4, PARTITIONED);
-    commitment.deliver();
-    for voter in 4..7 {
-        wait_for_pending_step(&watchtower, voter, slot).await;
+    // A node that notices the partition before it has logged the step proposes nothing, and
+    // disconnects. The peer then retransmits its commitment.
+    loop {
+        let commitment = interception.await;
+        fixture.set_voter_links(0..4, PARTITIONED);
+        commitment.deliver();
+        let first_vote = wait_for_pending_fee_update(&watchtower, 6, slot);
+        if timeout(FIRST_VOTE_TIMEOUT, first_vote).await.is_ok() {
+            break;
+        }
+        interception = intercept_commitment();
+        fixture.set_voter_links(0..4, LinkConditions::default());
+    }
+    for voter in 4..6 {
+        wait_for_pending_fee_update(&watchtower, voter, slot).await;
     }
     watchtower
         .submit_approval(Arc::new(approval))
@@ -269,6 +282,16 @@ async fn wait_for_pending_revocation(watchtower: &Client, voter: u8, slot: Slot)
     wait_until("a vote on the revocation", async || {
         let operations = wait_for_pending_step(watchtower, voter, slot).await;
         operations.iter().any(is_revocation).then_some(operations)
+    })
+    .await
+}
+
+/// Like [`wait_for_pending_revocation`], for the step that holds the peer's `update_fee`.
+async fn wait_for_pending_fee_update(watchtower: &Client, voter: u8, slot: Slot) {
+    let is_fee_update = |operation: &Operation| matches!(operation, Operation::HoldLocal { updates, .. } if matches!(updates[..], [Update::Fee { .. }]));
+    wait_until("a vote on the fee update", async || {
+        let operations = wait_for_pending_step(watchtower, voter, slot).await;
+        operations.iter().any(is_fee_update).then_some(())
     })
     .await
 }

@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Case |
 |---|---|---|---|
-| `BroadcastFunding` funded a channel after 2,016 blocks. | Only the node checked the timeout. | The shared wallet refuses to sign then, and for a retired slot. | `gateway/timed_out_funding_is_broadcast` |
+| `BroadcastFunding` funded a channel after 2,016 blocks. | Only the node checked the timeout. | The shared wallet refuses to sign then, and for a retired slot. | `gateway/timed_out_funding_is_broadcast`, `rotation/retired_slot_is_funded` |
 | After a reorganization, `SignFunding` accepted another funding's input. | The reservation ended at depth 1. | It ends at `confirmation_depth`. | `gateway/reorganization_frees_funding_inputs` |
 | A funding that nobody would sign blocked withdrawals for 2,016 blocks, even after a force close. A hostile node can store such terms. | A running process kept its reservation. | A force close ends it in the gateway, and in the node whenever the broadcast fails. `wallet withdraw` names the funding and that remedy. | `gateway/force_close_keeps_funding_inputs`, `onchain/refused_funding_blocks_withdrawal` |
 

@@ -19,5 +19,6 @@
 - A closed channel stays in memory, and takes about as much as an open one.
 
 **Fix.** None. [Sizing](../../docs/setup.md#size-a-voter) now counts closed channels. Releasing their memory was not tried.
+`resolver_releases_the_state_of_an_irrevocably_closed_channel` is expected to fail. It covers the resolver of the node, the gateway and the watchtower, but not a voter.
 
 **Not measured.** A full list of charges, and a mixed load that reaches the limits. No test in CI checks these figures.

@@ -14,4 +14,4 @@ No override at all would let a hostile node end all payments by filling the filt
 
 **Cost.** Up to 132 KiB more in slot 0, and one write every 1,024 of its steps. On a host with a gap, 1 in 5,000 new hashes needs the override after 50,000 evictions, and 1 in 100 after 100,000.
 
-**Tests.** `host_that_missed_an_evicted_record_does_not_pay_its_hash_again`, `every_paid_part_keeps_its_record_or_its_hash` and `filter_has_every_inserted_hash_and_few_others`.
+**Tests.** `host_that_missed_an_evicted_record_does_not_pay_its_hash_again`, `every_paid_part_keeps_its_record_or_its_hash`, `coverage_survives_a_restart` and `filter_has_every_inserted_hash_and_few_others`.

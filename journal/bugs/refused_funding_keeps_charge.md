@@ -8,4 +8,4 @@
 
 **Fix.** The client reports the devices' refusal of a funding as unavailable, which may have had an effect. Its own checks refuse the repetition before any charge.
 
-**Test.** The case `gateway/refused_funding_keeps_charge`.
+**Test.** The case `gateway/refused_funding_keeps_charge`. It fails unless one of its attempts reaches the devices' refusal.

@@ -17,6 +17,6 @@ The coordinator's check of that time had also refused fresh proposals under load
 
 **Cost.** A refused first run exits with 3.
 
-**Tests.** The cases `operator/stalled_run_pays_refused_withdrawal`, `operator/lost_reply_reports_withdrawal_as_unsent` and `operator/clock_behind_denies_signature`;
+**Tests.** The cases `gateway/expired_withdrawal_is_reported_as_refused`, `operator/stalled_run_pays_refused_withdrawal`, `operator/lost_reply_reports_withdrawal_as_unsent` and `operator/clock_behind_denies_signature`;
 `refusal_is_pending_until_a_conflict_is_final`, `rejected_withdrawal_is_pending_and_a_repetition_pays_it`, `devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist`
 and `command_that_reaches_no_node_says_that_it_sent_nothing`.

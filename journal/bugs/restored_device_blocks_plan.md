@@ -12,4 +12,4 @@ While only omitted channels are open, `sweep` pays out the wallet and keeps the 
 
 **Cost.** One more payout for each late close.
 
-**Test.** The case `operator/restored_device_blocks_plan`. A refused state and a failed payout have no test.
+**Tests.** The case `operator/restored_device_blocks_plan`, and `plan_omits_only_the_channel_whose_state_a_device_refuses`. A refused state of `--source` and a failed payout have no test.

@@ -13,4 +13,4 @@
 Two races of `abort` and `switch` through a relay had ended with mixed results. The voters had decided to commit in both. Those running `abort` said so and exited before their `.commit`,
 so two `switch` commands waited. The script took that for a failure and ran `abort` there, which exited with 0 once the waiting `switch` had completed: the first case above.
 
-An aborted replacement now also erases `data/inherited.bin`. No test covers that, or the drain's timeout.
+An aborted replacement now also erases `data/inherited.bin`; see the case `aborted_replacement_keeps_preimages`. The case `drain_pauses_node_without_timeout` reaches the drain's timeout with a faster clock.

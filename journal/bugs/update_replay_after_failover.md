@@ -20,6 +20,10 @@ the test, because they would accept any updates.
 
 Without a note, a repetition that omits some of its updates passes too. It changes nothing.
 
+No check of today's state can refuse it: commitments that add A and then B and C leave the same state as those that add A and B and then C.
+A fix is possible, but was not tried: each channel's certified state would need a digest of the last commitment's updates, which changes the digest of every such step.
+The case `gateway/standby_accepts_incomplete_replay` is expected to fail.
+
 ## Tests
 
 The report's case in `regressions/`, `whole_update_is_one_merged_step` and `offer_that_only_the_devices_refuse_is_replaced_by_the_same_call`.

@@ -319,6 +319,19 @@ mod tests {
 
     use super::*;
 
+    /// Otherwise each start would copy the voters' filter, and refuse the new hashes that match it.
+    #[tokio::test]
+    async fn coverage_survives_a_restart() -> io::Result<()> {
+        let store = Arc::new(PaymentStore::default());
+        let coverage = Coverage {
+            sequence: 7,
+            ..Coverage::default()
+        };
+        store.write_record(Record::Coverage(coverage)).await?;
+        assert_eq!(PaymentHistory::load(store)?.coverage.lock().sequence, 7);
+        Ok(())
+    }
+
     #[tokio::test]
     async fn hash_is_paid_again_only_after_every_part_has_failed() -> io::Result<()> {
         let store = Arc::new(PaymentStore::default());

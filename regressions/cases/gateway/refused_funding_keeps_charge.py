@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from unfunded_channel import UnfundedChannel
 
-MAX_ATTEMPT_COUNT = 5
+MAX_ATTEMPT_COUNT = 40
 LIMIT = "max_funding_fee_sat=500"
 
 
@@ -41,9 +41,11 @@ def check_refusal():
             cluster.amend_limits(LIMIT)
         cluster.call_gateway("GetChannel", slot=channel.slot)
         results.append(gateway.call_once("SignFunding", **request))
-        refusals = [detail for status, detail in results if status == "FAILED_PRECONDITION"]
-        is_correct = results[-1][0] == "FAILED_PRECONDITION" and not any("voters refused" in text for text in refusals)
-        return is_correct, "FAILED_PRECONDITION only from the gateway's own checks", results
+        device_statuses = [status for status, detail in results if "voters refused" in str(detail)]
+        expected_statuses = [] if IS_CONTROL else ["UNAVAILABLE"]
+        is_correct = results[-1][0] == "FAILED_PRECONDITION" and device_statuses == expected_statuses
+        expected = f"{expected_statuses} from the devices, then FAILED_PRECONDITION from the gateway's own checks"
+        return is_correct, expected, results
 
 
 run_check(check_refusal)

@@ -4,10 +4,16 @@
 use std::path::PathBuf;
 
 use bitcoin::{Network, ScriptBuf, Transaction};
+use lnquorum_protocol::{
+    Act, Cluster, Context, Missing, Progress, Reply, Request, Response, Slot, Voter,
+};
+use lnquorum_setup::{CoordinatorDirectory, ProposalFile, VoterDirectory};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, CommitmentChoice, HtlcChange, Resolution,
 };
+use lnquorum_voter::{Interceptor, run_voter};
+use tokio::sync::oneshot;
 
 use super::*;
 use crate::node::fixture::wait_for_all_voters;
@@ -369,6 +375,75 @@ async fn recovery_resumes_after_the_tool_and_the_devices_are_killed() {
         .await
         .recover_funds(interrupt)
         .await;
+}
+
+/// A device that lags, and refuses every state of one slot.
+struct StateRefusal(Slot);
+
+impl Interceptor for StateRefusal {
+    fn start_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Progress {
+        let refusal = match &request {
+            Request::Adopt(certified) if certified.state.slot == self.0 => Missing::State(self.0),
+            // A report would end the lag, and the recovery would then send no state.
+            Request::DeliverReport(_) => Missing::Reports,
+            _ => return voter.start_request(request, context),
+        };
+        Reply::from(Response::Refused(refusal.into())).into()
+    }
+}
+
+/// Runs `recover plan`, and returns the slots of the plan and the command's standard error.
+fn list_planned_slots(directory: &Path, file_name: &str) -> (Vec<Slot>, String) {
+    let address = build_external_address(Network::Regtest);
+    let arguments =
+        format!("recover plan --dir recovery --destination {address} --yes --output {file_name}");
+    let output = build_command(directory, &arguments).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{stderr}");
+    let coordinator = CoordinatorDirectory::load(&directory.join("recovery")).unwrap();
+    let cluster = Cluster::new(coordinator.manifest).unwrap();
+    let file = ProposalFile::load(&directory.join(file_name), &cluster).unwrap();
+    let Act::Recover(plan) = file.act() else {
+        panic!("{file_name} is not a recovery plan");
+    };
+    let mut slots = Vec::from_iter(plan.commitments.iter().map(|commitment| commitment.slot));
+    slots.sort_unstable();
+    (slots, stderr)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plan_omits_only_the_channel_whose_state_a_device_refuses() {
+    let mut test = RecoveryTest::start([0, 1, 2]).await;
+    let channels = test.scenario.control.list_channels().await.unwrap();
+    let mut slots = Vec::from_iter(channels.iter().map(|channel| channel.slot));
+    slots.sort_unstable();
+    let [refused_slot, other_slot] = slots[..] else {
+        panic!("expected two channels, got slots {slots:?}");
+    };
+    test.destroy_others();
+    let (cluster, device) = (&mut test.scenario.cluster, Process::Voter(1));
+    cluster.kill(device);
+    let directory = VoterDirectory::load(&cluster.get_directory(device)).unwrap();
+    let (shutdown, shutdown_receiver) = oneshot::channel::<()>();
+    let voter_thread = std::thread::spawn(move || {
+        let shutdown = async { drop(shutdown_receiver.await) };
+        let voter = run_voter(directory, StateRefusal(refused_slot), shutdown);
+        tokio::runtime::Runtime::new().unwrap().block_on(voter)
+    });
+    let address = cluster.get_voter_address(1);
+    wait_until("the device's port", async || {
+        tokio::net::TcpStream::connect(address).await.ok()
+    })
+    .await;
+    test.freeze_devices();
+    let (planned_slots, stderr) = list_planned_slots(&test.directory, "partial");
+    assert_eq!(planned_slots, [other_slot], "{stderr}");
+    assert!(stderr.contains("refuses its latest state"), "{stderr}");
+
+    drop(shutdown);
+    voter_thread.join().unwrap().unwrap();
+    test.start_device(1);
+    assert_eq!(list_planned_slots(&test.directory, "complete").0, slots);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,7 @@
 //! A command that exits with 1 has no effect; one that can still take effect says so.
 
+use std::time::Duration;
+
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
@@ -94,7 +96,9 @@ async fn command_that_reaches_no_node_says_that_it_sent_nothing() {
     let directory = fixture.cluster.directory().to_owned();
     let close = format!("channel close --dir . {} --timeout-s 1", fixture.outgoing);
     fixture.cluster.pause(Process::Node).unwrap();
-    (run_command(&directory, &close).await).assert_status(1, "this run requested no close");
+    let outcome = tokio::time::timeout(Duration::from_secs(90), run_command(&directory, &close));
+    (outcome.await.expect("the command waits for a paused node"))
+        .assert_status(1, "this run requested no close");
     fixture.cluster.kill(Process::Node);
     (run_command(&directory, &close).await).assert_status(1, "this run requested no close");
     let (peer_id, hash) = (hex::encode(fixture.get_peer_id(1)), "11".repeat(32));

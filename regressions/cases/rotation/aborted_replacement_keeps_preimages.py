@@ -1,0 +1,34 @@
+"""`rotation abort` on a replacement must overwrite and remove data/inherited.bin, which can have preimages.
+
+In the control the voters abort before the replacement has received that file.
+"""
+
+from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+
+
+def check_erasure(cluster, is_control):
+    cluster.set_up(slot_pool_size=4)
+    cluster.start_all()
+    Peers(cluster, 1).open_channels([0])
+    rotation = Rotation(cluster, ["device4"], has_relay=False)
+    rotation.generate_keys()
+    rotation.start_step("drain", "node")
+    require_true(wait_until((rotation.get_exchange_directory("node") / "node.drain").exists, 60), "no node.drain")
+    path, link_path = cluster.root / "device4/data/inherited.bin", cluster.root / "inherited.link"
+    if not is_control:
+        # Without --wait, each run ends at the first missing file, so no voter reaches its vote.
+        for name in [*(name for name in cluster.voters if name != "device4"), "device4"] * 2:
+            if not path.exists():
+                cluster.run_command(f"rotation switch --dir {name} {rotation.format_exchange(name)}")
+        require_true(path.exists() and any(path.read_bytes()), "the replacement has no inherited.bin")
+        link_path.hardlink_to(path)
+    rotation.wait_for_steps([rotation.start_step("abort", name) for name in cluster.voters])
+    nonzero_count = 0 if is_control else sum(map(bool, link_path.read_bytes()))
+    return (
+        not path.exists() and nonzero_count == 0,
+        "no file, and only zeros in its inode",
+        f"file exists: {path.exists()}, {nonzero_count} nonzero bytes",
+    )
+
+
+run_scenario(check_erasure)

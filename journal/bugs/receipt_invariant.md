@@ -18,7 +18,7 @@ An adopted record counts like a silent voter, so a rebuild neither completes nor
 | Place | Action | How it gets the verdict |
 |---|---|---|
 | node: `settle_invoice` | fulfills or fails all parts | `decide_receipt`, from `read_disclosure`, or from a mark or fulfilled part, which are public |
-| node: `list_expiring_parts` | fails a part one block before its expiry | only while it is `Undetermined`, its channel is open and [every history is known](unseen_claim_fails_paid_invoice.md) |
+| node: `list_expiring_parts` | fails a part one block before its expiry | only while it is `Undetermined`, its channel is open, [no reader can judge all parts live](watchtower_claims_after_failed_part.md) and [every history is known](unseen_claim_fails_paid_invoice.md) |
 | node: `advance_receipt` | discloses | only after `read_disclosure`, while every part is live and the timeout is ahead |
 | node: `settle_undecryptable_receipt` | fails all parts | only if no voter of a read has the preimage; otherwise through `settle_invoice` |
 | node: `add_part`, `expire_part` | fail a part | none: the part is in no receipt, and a starting node reads the receipts first |

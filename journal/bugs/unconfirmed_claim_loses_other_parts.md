@@ -12,7 +12,7 @@ it may have been broadcast, so every reader claims the other parts. The evidence
 **Rejected.** A mark on the voters before a watchtower's claim. It needs a new request that watchtowers may send, and a write before each claim.
 
 **Cost.** No reader can tell a replaced claim from none. If a part's channel closes in time, and the node and all watchtowers are down from a complete record until that
-part's expiry, the other parts are now claimed. That is the outage after a disclosure in docs/security.md. Nothing on an update's path.
+part's expiry, the other parts are [now claimed](early_close_reveals_unpaid_preimage.md). That is the outage after a disclosure in docs/security.md. Nothing on an update's path.
 
 **Open.** If a rotation or lost disks leave the record unknown before the restart, the other parts stay unclaimed: `node/lost_disks_hide_unconfirmed_claim` is expected to fail.
 Counting an unknown record as complete would reveal the preimage for a part of the amount when no claim was ever made. The reader sees the same in both cases,

@@ -98,6 +98,17 @@ fn remove_epoch(header: &ReceiptHeader) -> ReceiptHeader {
     }
 }
 
+/// Returns the height of the confirmed spend of the funding `outpoint`.
+fn find_close_height(outpoint: &OutPoint, ledger: &dyn LedgerView) -> Option<u32> {
+    loop {
+        let (height, spend) = (ledger.get_height()?, ledger.get_spend(outpoint)?);
+        // A block between the two calls changes `spend.depth`.
+        if ledger.get_height() == Some(height) {
+            return Some((height + 1).saturating_sub(spend.depth));
+        }
+    }
+}
+
 impl Client {
     /// Stores `receipt` at `stage` on an update quorum. Call it with [`ReceiptStage::Accepted`] once
     /// [`Self::accept_payment_part`] has passed for all sources, and then with
@@ -359,11 +370,14 @@ impl Client {
     }
 
     /// Lists the unsettled sources of `receipt` on open channels that expire before a claim could
-    /// confirm. The list is empty while the ledger view may lack a claim of any source.
+    /// confirm. The list is empty while the ledger view may lack a claim of any source,
+    /// and while another reader can still judge all sources live.
     pub fn list_expiring_parts(&self, receipt: &Receipt) -> Vec<Source> {
         let ledger = &*self.shared.options.ledger;
         let height = ledger.get_height().unwrap_or(0);
-        if !self.is_receipt_history_known(receipt, ledger) {
+        if !self.is_receipt_history_known(receipt, ledger)
+            || self.get_part_status(receipt, height, ledger) == PartStatus::Live
+        {
             return Vec::new();
         }
         let is_expiring = |source: &Source| {
@@ -385,15 +399,6 @@ impl Client {
             && height >= self.get_confirmed_height()
             && (self.list_funding_outpoints(receipt).iter())
                 .all(|outpoint| ledger.is_history_known(outpoint))
-    }
-
-    /// Returns the height of the first confirmed close of a channel of `receipt`.
-    fn find_first_close_height(&self, receipt: &Receipt, ledger: &dyn LedgerView) -> Option<u32> {
-        let height = ledger.get_height()?;
-        (self.list_funding_outpoints(receipt).iter())
-            .filter_map(|outpoint| ledger.get_spend(outpoint))
-            .map(|spend| (height + 1).saturating_sub(spend.depth))
-            .min()
     }
 
     fn list_funding_outpoints(&self, receipt: &Receipt) -> Vec<OutPoint> {
@@ -423,18 +428,21 @@ impl Client {
             (states.iter()).map(|state| self.read_encrypted_receipts(state.slot, voter_count)),
         );
         let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
-        let (mut accepted, mut refused) = (BTreeSet::new(), BTreeSet::new());
+        let [mut accepted, mut refused, mut paid] = [const { BTreeSet::new() }; 3];
         while let Some(reports) = reads.next().await.transpose()? {
             for encrypted in &reports.receipts {
                 let sources = match encrypted.header.min_expiry {
                     _ if encrypted.header.is_isolated_refusal() => continue,
                     REFUSED_PART_EXPIRY => &mut refused,
+                    // Only a preimage's receipt has several accepted sources. It outranks a refusal,
+                    // which a device that has missed the receipt still reports.
+                    _ if encrypted.header.sources.len() > 1 => &mut paid,
                     _ => &mut accepted,
                 };
                 sources.extend(encrypted.header.sources.iter().copied());
             }
         }
-        Ok(&accepted - &refused)
+        Ok(&(&accepted - &refused) | &paid)
     }
 
     async fn read_encrypted_receipts(
@@ -586,13 +594,10 @@ impl Client {
                 .map(|item| tally.get_record_status(item, header.min_expiry, total_count))
                 .fold(RecordStatus::Incomplete, Ord::max);
             let known_height = tally.get_ledger_height().max(own_height).unwrap_or(0);
-            // From a close on, a claim may have revealed the preimage without ever confirming.
-            let claim_height = (self.find_first_close_height(&receipt, ledger))
-                .map_or(known_height, |close_height| close_height.min(known_height));
             let evidence = ReceiptEvidence {
                 is_public,
                 is_history_known,
-                part_status: self.get_part_status(&receipt, claim_height, ledger),
+                part_status: self.get_part_status(&receipt, known_height, ledger),
                 record_status,
                 may_disclose: !is_recovery && is_timely && (is_begun || is_due),
             };
@@ -632,21 +637,28 @@ impl Client {
         Ok(withheld)
     }
 
-    /// Returns the worst status of the sources of `receipt` at `height`. A finished one has failed,
-    /// unless the receipt is marked as disclosed.
+    /// Returns the worst status of the sources of `receipt` at `height`, or at an earlier close of
+    /// their channels. A finished one has failed, unless the receipt is marked as disclosed.
     fn get_part_status(
         &self,
         receipt: &Receipt,
         height: u32,
         ledger: &dyn LedgerView,
     ) -> PartStatus {
+        // From a close on, a claim may have revealed the preimage without ever confirming.
+        let height = (self.list_funding_outpoints(receipt).iter())
+            .filter_map(|outpoint| find_close_height(outpoint, ledger))
+            .fold(height, u32::min);
         let get_source_status = |source: &Source| {
             let state = self.get_state(source.slot);
             let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref()) else {
                 return PartStatus::Doubtful;
             };
             let outpoint = &channel.parameters().funding_outpoint;
-            let claim_blocks = MIN_CLAIM_BLOCKS - u32::from(ledger.get_spend(outpoint).is_some());
+            // A later close must not make a part live again, because the node may have failed it.
+            let is_closed =
+                find_close_height(outpoint, ledger).is_some_and(|other| other <= height);
+            let claim_blocks = MIN_CLAIM_BLOCKS - u32::from(is_closed);
             let live = (channel.find_htlc(Side::Remote, source.htlc_id))
                 .filter(|live| live.removal.is_none() || live.is_fulfilled());
             match live.map(|live| live.htlc.cltv_expiry) {

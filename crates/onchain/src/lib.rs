@@ -290,6 +290,11 @@ impl OnChain {
         self.scheduler.add_preimage(slot, htlc_id, preimage);
     }
 
+    /// Tells whether [`Self::add_preimage`] has named `source` with the preimage of `payment_hash`.
+    pub fn has_preimage(&self, source: lnquorum_protocol::Source, payment_hash: [u8; 32]) -> bool {
+        self.scheduler.has_preimage(source, payment_hash)
+    }
+
     /// Has each of `sources` claimed once a claim of ours reveals its preimage, for a recovery whose
     /// devices may lack that record. Call it once, before [`Self::update_records`].
     pub fn set_receipt_sources(

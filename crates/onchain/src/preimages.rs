@@ -29,6 +29,10 @@ impl ReportedPreimages {
         self.0.insert(key, preimage).is_none()
     }
 
+    pub fn has_preimage(&self, htlc_id: u64, payment_hash: [u8; 32]) -> bool {
+        self.0.contains_key(&(payment_hash, Some(htlc_id)))
+    }
+
     pub fn remove_preimage(&mut self, htlc_id: Option<u64>, preimage: [u8; 32]) {
         self.0.remove(&(compute_payment_hash(&preimage), htlc_id));
     }

@@ -373,6 +373,11 @@ impl Scheduler {
         self.table.lock().collect_preimages(slot)
     }
 
+    pub fn has_preimage(&self, source: Source, payment_hash: [u8; 32]) -> bool {
+        (self.table.lock().entries.get(&source.slot))
+            .is_some_and(|entry| entry.preimages.has_preimage(source.htlc_id, payment_hash))
+    }
+
     /// Records and returns the incoming HTLCs of `slot` that count toward its stake at `height`.
     pub fn update_claimable_htlcs(&self, slot: Slot, height: u32) -> ClaimableHtlcs {
         // The peer may not have timed an HTLC out, so only a process that distrusts the node

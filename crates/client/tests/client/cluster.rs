@@ -41,6 +41,8 @@ pub struct TestLedger {
     pub tip_age_s: Mutex<u64>,
     pub outputs: Mutex<BTreeMap<OutPoint, TxOut>>,
     pub spends: Mutex<BTreeMap<OutPoint, Arc<Transaction>>>,
+    /// The `mined_count` at the block of a spend. Any other spend is in the tip.
+    pub spend_mined_counts: Mutex<BTreeMap<OutPoint, u32>>,
     /// The view still searches for the history of every outpoint.
     pub is_searching: Mutex<bool>,
 }
@@ -97,7 +99,8 @@ impl LedgerView for TestLedger {
     fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
         Some(ConfirmedSpend {
             transaction: self.spends.lock().get(outpoint)?.clone(),
-            depth: 1,
+            depth: (self.spend_mined_counts.lock().get(outpoint))
+                .map_or(1, |count| 1 + *self.mined_count.lock() - count),
         })
     }
 }

@@ -498,6 +498,39 @@ async fn complete_record_is_withheld_once_a_part_expires_too_soon_for_a_claim() 
     }
 }
 
+/// Confirms a spend of the funding output of `slot` in the tip.
+fn confirm_close(cluster: &TestCluster, client: &Client, slot: lnquorum_protocol::Slot) {
+    let state = client.get_state(slot).unwrap();
+    let outpoint = state.get_channel().unwrap().parameters().funding_outpoint;
+    let transaction = Arc::new(bitcoin::Transaction {
+        version: bitcoin::transaction::Version::TWO,
+        lock_time: bitcoin::absolute::LockTime::ZERO,
+        input: Vec::new(),
+        output: Vec::new(),
+    });
+    let ledger = &cluster.ledger;
+    ledger.outputs.lock().remove(&outpoint);
+    ledger.spends.lock().insert(outpoint, transaction);
+    let mined_count = *ledger.mined_count.lock();
+    (ledger.spend_mined_counts.lock()).insert(outpoint, mined_count);
+}
+
+/// A reader whose states lack the failure must withhold the preimage, also after a later close.
+#[tokio::test(start_paused = true)]
+async fn part_is_listed_as_expiring_only_if_no_reader_can_disclose() {
+    for (close_count, expiring_count, disclosure) in [(98, 0, Some(true)), (99, 1, None)] {
+        let (cluster, second, receipt) = start_with_recorded_receipt(&[0, 1, 2]).await;
+        let client = &second.client;
+        mine_until(&cluster, close_count).await;
+        confirm_close(&cluster, client, receipt.sources[0].slot);
+        mine_until(&cluster, 99).await;
+        assert_eq!(client.list_expiring_parts(&receipt).len(), expiring_count);
+        mine_until(&cluster, 100).await;
+        confirm_close(&cluster, client, second.slot);
+        assert_eq!(client.read_disclosure(&receipt).await, Ok(disclosure));
+    }
+}
+
 /// The unfinished search may find a claim of either part.
 #[tokio::test(start_paused = true)]
 async fn no_part_of_a_complete_record_fails_during_a_ledger_search() {
@@ -730,4 +763,30 @@ async fn revocable_htlc_is_no_payment_part() {
     };
     let error = channel.client.accept_payment_part(source).unwrap_err();
     assert!(error.to_string().contains("revocable id 0"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_outranks_the_refusal_on_a_voter_that_missed_it() {
+    let (cluster, first) = start_with_htlc().await;
+    let second = TestChannel::open(&cluster, &first.client).await;
+    commit_htlc(&second).await;
+    let (client, htlc_id, preimage) = (&first.client, 0, PREIMAGE);
+    let sources = Vec::from([first.slot, second.slot].map(|slot| Source { slot, htlc_id }));
+    for &source in &sources {
+        let state = client.get_state(source.slot).unwrap();
+        let live = (state.get_channel().unwrap()).find_htlc(Side::Remote, htlc_id);
+        let htlc = live.unwrap().htlc;
+        let write = client.record_payment_part(source, &htlc, PartDecision::Refused, &[]);
+        write.await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.list_receipt_sources(7).await, Ok(BTreeSet::new()));
+    cluster.lock_host(3).drops_requests = true;
+    let receipt = Receipt { preimage, sources };
+    let write = client.record_receipt(&receipt, ReceiptStage::Accepted);
+    write.await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.lock_host(3).drops_requests = false;
+    let expected = BTreeSet::from_iter(receipt.sources);
+    assert_eq!(client.list_receipt_sources(7).await, Ok(expected));
 }

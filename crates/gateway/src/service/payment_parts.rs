@@ -150,7 +150,12 @@ impl Service {
             undecided.remove(&source);
             let mut ended = Vec::new();
             if !refused.contains_key(&source) && !isolated.contains_key(&source) {
-                ended.extend(accepted.extract_if(.., |_, hash| *hash == payment_hash));
+                // A refusal cannot end a payment whose preimage has left.
+                let is_paid = (accepted.iter())
+                    .any(|(&part, hash)| *hash == payment_hash && self.has_preimage(part));
+                if !is_paid {
+                    ended.extend(accepted.extract_if(.., |_, hash| *hash == payment_hash));
+                }
                 ended.extend(undecided.extract_if(.., |_, hash| *hash == payment_hash));
             }
             if ended.is_empty() && !is_recorded && !refused.contains_key(&source) {
@@ -197,15 +202,18 @@ impl Service {
             .iter()
             .filter_map(|item| self.build_receipt(slot, item));
         for receipt in BTreeSet::from_iter(receipts) {
-            // With the receipt, a voter that gets the preimage for one part stores it for all.
-            let write = self.client.record_receipt(&receipt, ReceiptStage::Accepted);
-            timeout(RECEIPT_TIMEOUT, write).await.ok();
-            for source in &receipt.sources {
-                (self.onchain).add_preimage(source.slot, Some(source.htlc_id), receipt.preimage);
+            if receipt.sources.len() > 1 {
+                // With the receipt, a voter that gets the preimage for one part stores it for all.
+                let write = self.client.record_receipt(&receipt, ReceiptStage::Accepted);
+                timeout(RECEIPT_TIMEOUT, write).await.ok();
+                for source in &receipt.sources {
+                    self.add_preimage(source.slot, Some(source.htlc_id), receipt.preimage);
+                }
+                self.client.record_receipt_preimage(&receipt).await?;
             }
-            self.client.record_receipt_preimage(&receipt).await?;
-            for parts in [&self.accepted_parts, &self.refused_parts] {
-                (parts.lock()).retain(|part, _| !receipt.sources.contains(part));
+            for source in &receipt.sources {
+                self.accepted_parts.lock().remove(source);
+                self.refused_parts.lock().remove(source);
             }
         }
         Ok(())
@@ -226,21 +234,32 @@ impl Service {
             .map_err(|error| CallError::from_action(&error, Action::Retry))
     }
 
-    /// Returns `None` unless `item` is for one of several accepted parts, or of several refused ones.
-    /// The caller may have revealed the preimage before it learned of the refusal.
+    /// Returns `None` unless `item` is for an accepted or refused part. The receipt has all accepted
+    /// parts. For a refused part it also has the refused ones: the caller may have revealed the
+    /// preimage before it learned of the refusal, or regard the refused HTLC as unrelated.
     fn build_receipt(&self, slot: Slot, item: &HtlcPreimage) -> Option<Receipt> {
         let (htlc_id, preimage) = (item.htlc_id?, item.preimage);
-        let mut sources =
-            ([&self.accepted_parts, &self.refused_parts].iter()).find_map(|parts| {
-                let parts = parts.lock();
-                let payment_hash = parts.get(&Source { slot, htlc_id })?;
-                Some(Vec::from_iter((parts.iter()).filter_map(
-                    |(&part, hash)| (hash == payment_hash).then_some(part),
-                )))
-            })?;
+        let source = Source { slot, htlc_id };
+        let (accepted, refused) = (self.accepted_parts.lock(), self.refused_parts.lock());
+        let payment_hash = accepted.get(&source).or(refused.get(&source))?;
+        let is_refused = !accepted.contains_key(&source);
+        let parts =
+            (accepted.iter()).chain(is_refused.then(|| refused.iter()).into_iter().flatten());
+        let mut sources = BTreeSet::from_iter(
+            parts.filter_map(|(&part, hash)| (hash == payment_hash).then_some(part)),
+        );
         sources.retain(|&part| self.find_unfailed_htlc(part).is_some());
-        (sources.len() > 1 && sources.contains(&Source { slot, htlc_id }))
-            .then_some(Receipt { preimage, sources })
+        sources.contains(&source).then(|| Receipt {
+            preimage,
+            sources: Vec::from_iter(sources),
+        })
+    }
+
+    /// Tells whether `source` is fulfilled, or the resolver has its preimage.
+    fn has_preimage(&self, source: Source) -> bool {
+        self.find_unfailed_htlc(source).is_some_and(|live| {
+            live.is_fulfilled() || self.onchain.has_preimage(source, live.htlc.payment_hash)
+        })
     }
 
     /// Returns `None` for a forward too, which is no part of a payment.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainEvent};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, HtlcPreimage, Slot};
+use lnquorum_protocol::{Backing, HtlcPreimage, Slot, Source};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -62,9 +63,20 @@ impl Service {
     ) -> Result<(), ClientError> {
         self.record_sibling_preimages(slot, preimages).await?;
         for item in preimages {
-            self.onchain.add_preimage(slot, item.htlc_id, item.preimage);
+            self.add_preimage(slot, item.htlc_id, item.preimage);
         }
         self.client.record_preimages(slot, preimages).await
+    }
+
+    /// Gives `preimage` to the resolver. Its claim reveals it even if the call fails and is never
+    /// repeated, so a background task repeats the record until the voters have it.
+    pub(super) fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
+        if let Some(source) = htlc_id.map(|htlc_id| Source { slot, htlc_id })
+            && !(self.onchain).has_preimage(source, compute_payment_hash(&preimage))
+        {
+            self.client.record_preimage_if_unsettled(source, preimage);
+        }
+        self.onchain.add_preimage(slot, htlc_id, preimage);
     }
 
     /// Gives the resolver the secret of `revocation`, which a close can keep from being certified.

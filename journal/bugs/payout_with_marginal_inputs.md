@@ -17,5 +17,7 @@ in payouts whose values are within a factor of 2. With a cap of up to 50%, no re
 **Cost.** One more confirmation, and 54 vB for each further payout. After a steep rise, `sweep` waits for a broadcast payout of small inputs until the feerate falls.
 If the smallest inputs cannot pay for a payout together, three join the previous one, where a replacement can overpay each by less than 28,750 sat at the default caps. The others stay.
 
+**Later.** [Replacements now omit inputs](payout_replacement_keeps_merged_inputs.md), and [small payouts neither wait nor are waited for](small_payout_waits_and_stalls.md), which removes most of that cost.
+
 **Tests.** The cases `operator/payout_at_fee_cap_is_never_replaced`, `operator/payout_replacement_overpays_for_small_inputs`,
 `operator/payout_replacement_keeps_uneconomic_inputs` and `operator/small_inputs_are_paid_out_separately`, and the unit tests of `partition_inputs`.

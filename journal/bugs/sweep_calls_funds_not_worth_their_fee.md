@@ -9,5 +9,8 @@
 **Fix.** In a recovery only the stake decides `NotWorthFee`; otherwise the channel stays open, and the sweep waits.
 
 **Open.** The outputs stay. Taking each input that exceeds its own fee [lost more](payout_with_marginal_inputs.md), and was undone. A separate payout of them exceeds the devices' cap.
+The caps allow them in a payout of large inputs, and a replacement can now omit them again, but it must still pay the first fee.
+So taking many of them gains at a constant feerate and loses after a rise. With 200 of 6,000 sat at 100 sat/vB, it would gain 50,000 sat, or lose about 900,000 sat at 300 sat/vB (calculated).
+They stay spendable: a later `sweep` at a lower feerate pays them.
 
 **Tests.** The cases `operator/sweep_omits_small_outputs` (expected to fail) and `operator/sweep_abandons_underpaying_mutual_close`.

@@ -1,4 +1,8 @@
 //! The payout of a recovery, which moves both accounts to the destination of the active plan.
+//!
+//! - Each version of a payout has the inputs that give the destination the most within the fee caps.
+//! - A payout to a superseded destination is replaced if any fee within the caps does that.
+//! - A payout that is too small to follow the estimate delays no other, and not the end of the sweep.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,7 +21,7 @@ use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
 /// How many inputs that cannot pay for a payout of their own are added to one of larger inputs.
-/// A replacement can pay more for each than its value.
+/// A replacement can omit them, but must still pay their first fee.
 const MAX_MERGED_INPUT_COUNT: usize = 3;
 
 /// The result of [`Wallet::drain`].
@@ -27,7 +31,10 @@ pub struct Drain {
     pub payout_txids: Vec<Txid>,
     /// The confirmed outputs of the accounts.
     pub outpoints: Vec<OutPoint>,
-    /// Why some of them are not paid out. No error stops the other payouts.
+    /// The payouts of small inputs to the destination that pay less than the estimate, and that no
+    /// fee within the caps replaces.
+    pub irreplaceable_txids: BTreeSet<Txid>,
+    /// Why some outputs are not paid out. No error stops the other payouts.
     pub errors: Vec<OnChainError>,
 }
 
@@ -44,15 +51,12 @@ struct DrainPass<'a> {
     spender_txids: VecDeque<Txid>,
     /// The entries of the visited ones whose change can pay for them.
     parents: BTreeMap<Txid, MempoolEntry>,
-    /// The accounts with an unconfirmed payout of an input that satisfies [`is_large_input`].
-    large_payout_accounts: Vec<Account>,
     drain: Drain,
 }
 
 impl Wallet {
     /// Pays every confirmed output of `accounts` that is worth its fee to `destination`, which must be
     /// that of the active recovery plan. Call it once no channel needs them for fees.
-    /// An account's small outputs are paid by a later call, once the payout of its large ones has confirmed.
     ///
     /// A payout in the mempool is replaced if it pays another script, or less than the estimate. So is
     /// an underpaying transaction that pays one of `funding_scripts`, whose channel would only have to
@@ -81,36 +85,22 @@ impl Wallet {
                 .collect(),
             spender_txids: spender_txids.into_iter().collect(),
             parents: BTreeMap::new(),
-            large_payout_accounts: Vec::new(),
             drain: Drain::default(),
         };
         pass.drain.outpoints.extend(pass.outputs.keys());
         let target = FeeTarget::new(feerate, None, None);
-        let mut small_batches = Vec::new();
         for &account in accounts {
             let unspent = (outputs.iter())
                 .filter(|output| output.account == account && output.spending_txid.is_none());
             let inputs = Vec::from_iter(unspent.map(|output| output.input));
             for batch in partition_inputs(inputs, feerate, &pass.limits) {
-                if is_large_input(&batch[0], &pass.limits) {
-                    pass.large_payout_accounts.push(account);
-                    let result = pass.send_payout(account, &batch, target).await;
-                    pass.drain.errors.extend(result.err());
-                } else {
-                    small_batches.push((account, batch));
-                }
+                let result = pass.send_payout(account, &batch, target).await;
+                pass.drain.errors.extend(result.err());
             }
         }
         while let Some(txid) = pass.spender_txids.pop_front() {
             let result = pass.bump_spender(txid).await;
             pass.drain.errors.extend(result.err());
-        }
-        // A rise of the estimate can make these irreplaceable, so they use the latest one possible.
-        for (account, batch) in small_batches {
-            if !pass.large_payout_accounts.contains(&account) {
-                let result = pass.send_payout(account, &batch, target).await;
-                pass.drain.errors.extend(result.err());
-            }
         }
         Ok(pass.drain)
     }
@@ -134,25 +124,31 @@ impl DrainPass<'_> {
         let entry = rpc.get_mempool_entry(txid).await?;
         let is_payout = original.output.len() == 1
             && original.lock_time.to_consensus_u32() == RecoveryPlan::PAYOUT_LOCK_TIME;
-        let mut feerate = self.feerate;
-        if is_payout && original.output[0].script_pubkey != *self.destination {
-            let paid_per_kwu = entry.compute_feerate().to_sat_per_kwu();
-            feerate = feerate.max(FeeRate::from_sat_per_kwu(paid_per_kwu + 1));
-        }
-        let mut target = FeeTarget::new(feerate, Some(&entry), None);
-        if let Some(&parent) = self.parents.get(&first_input.outpoint.txid) {
-            target = target.map(|target| target.with_fee_parent(parent));
-        }
+        let parent = self.parents.get(&first_input.outpoint.txid).copied();
+        let build_target = |feerate| {
+            let target = FeeTarget::new(feerate, Some(&entry), None)?;
+            Some(parent.map_or(target, |parent| target.with_fee_parent(parent)))
+        };
+        let target = build_target(self.feerate);
         if is_payout {
-            if (inputs.iter()).any(|input| is_large_input(input, &self.limits)) {
-                self.large_payout_accounts.push(account);
+            if self.send_payout(account, &inputs, target).await? {
+                return Ok(());
             }
-            if !self.send_payout(account, &inputs, target).await? && target.is_some() {
-                return Err(OnChainError::AwaitingBlock(format!(
-                    "no fee within the caps replaces payout {txid}"
-                )));
+            if original.output[0].script_pubkey != *self.destination {
+                let min_per_kwu = entry.compute_feerate().to_sat_per_kwu() + 1;
+                let min_target = build_target(FeeRate::from_sat_per_kwu(min_per_kwu));
+                if self.send_payout(account, &inputs, min_target).await? {
+                    return Ok(());
+                }
+            } else if target.is_none() {
+                return Ok(());
+            } else if !(inputs.iter()).any(|input| is_large_input(input, &self.limits)) {
+                self.drain.irreplaceable_txids.insert(txid);
+                return Ok(());
             }
-            return Ok(());
+            return Err(OnChainError::AwaitingBlock(format!(
+                "no fee within the caps replaces payout {txid}"
+            )));
         }
         let is_funding = (original.output.iter())
             .any(|output| self.funding_scripts.contains(&output.script_pubkey));
@@ -217,6 +213,7 @@ impl DrainPass<'_> {
         Ok(has_child)
     }
 
+    /// Pays out the subset of `inputs` that [`select_inputs`] returns.
     /// Returns false without a `target`, if `inputs` are not worth their fee, or if no fee within the
     /// devices' caps replaces their spend.
     async fn send_payout(
@@ -226,23 +223,18 @@ impl DrainPass<'_> {
         target: Option<FeeTarget>,
     ) -> Result<bool, OnChainError> {
         let wallet = self.wallet;
-        let mut lease = (wallet.get_coins(account)).lease_inputs(inputs.iter().copied());
-        let weight = compute_wallet_spend_weight(lease.inputs.len(), 1);
-        let terms = ClaimCosts {
-            weight,
-            parent_weight: 0,
-            parent_fee_sat: 0,
-            max_fee_sat: self.limits.compute_max_bump_fee_sat(weight),
+        let Some(target) = target else {
+            return Ok(false);
         };
-        let fee_sat = target
-            .and_then(|target| target.compute_claim_fee_sat(&terms, 0))
-            .filter(|&fee_sat| is_fee_allowed(fee_sat, lease.sum_values_sat(), &self.limits));
-        let Some(fee_sat) = fee_sat else {
+        let mut lease = (wallet.get_coins(account)).lease_inputs(inputs.iter().copied());
+        let Some((wallet_inputs, fee_sat)) =
+            select_inputs(lease.inputs.clone(), target, &self.limits)
+        else {
             return Ok(false);
         };
         let request = SpendRequest {
             purpose: Purpose::Drain(self.destination.into()),
-            wallet_inputs: lease.inputs.clone(),
+            wallet_inputs,
             fee_sat,
             account,
         };
@@ -254,6 +246,33 @@ impl DrainPass<'_> {
     }
 }
 
+/// Returns the subset of `inputs` that pays the most to the destination within `limits`, and its fee.
+/// Any subset conflicts with a spend of all `inputs`, and so replaces it.
+fn select_inputs(
+    mut inputs: Vec<WalletInput>,
+    target: FeeTarget,
+    limits: &Limits,
+) -> Option<(Vec<WalletInput>, u64)> {
+    inputs.sort_by_key(|input| Reverse(input.value_sat));
+    let mut value_sat = 0;
+    let candidates = (1..).zip(&inputs).filter_map(|(input_count, input)| {
+        value_sat += input.value_sat;
+        let weight = compute_wallet_spend_weight(input_count, 1);
+        let terms = ClaimCosts {
+            weight,
+            parent_weight: 0,
+            parent_fee_sat: 0,
+            max_fee_sat: limits.compute_max_bump_fee_sat(weight),
+        };
+        let fee_sat = target.compute_claim_fee_sat(&terms, 0)?;
+        is_fee_allowed(fee_sat, value_sat, limits)
+            .then(|| (value_sat - fee_sat, input_count, fee_sat))
+    });
+    let (_, input_count, fee_sat) = candidates.max()?;
+    inputs.truncate(input_count);
+    Some((inputs, fee_sat))
+}
+
 /// Returns whether a payout of only `input` is within the caps at `max_bump_feerate_per_kw`.
 fn is_large_input(input: &WalletInput, limits: &Limits) -> bool {
     let max_fee_sat = limits.compute_max_bump_fee_sat(compute_wallet_spend_weight(1, 1));
@@ -262,8 +281,8 @@ fn is_large_input(input: &WalletInput, limits: &Limits) -> bool {
 
 /// Returns the inputs of each payout at `feerate`, in descending order of value.
 ///
-/// A replacement keeps all inputs. So a batch has either large inputs, or values within a factor of 2,
-/// for which a `max_claim_fee_percent` of up to 50 keeps the fee of each input below its value.
+/// A replacement must pay the original's whole fee, also for the inputs that it omits. So a batch has
+/// either large inputs, or values within a factor of 2, which cease to be worth their fee together.
 fn partition_inputs(
     mut inputs: Vec<WalletInput>,
     feerate: FeeRate,

@@ -1,11 +1,14 @@
-"""`recover sweep` must pay small outputs after the large one, and not replace that payout at more than their value.
+"""`recover sweep` must pay small outputs separately, and not replace that payout at more than their value.
 
 The wallet has one output of 20,000,000 sat and 20 of 14,000 sat, which cost 5,750 sat each. While those are in the
 mempool, the estimate rises from 100 to 400 sat/vB, and falls again. With --control it stays at 100 sat/vB.
 """
 
+import signal
+
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
+from sweep_harness import wait_for_payouts
 
 DEVICE_INDEXES = (0, 1, 2)
 
@@ -26,8 +29,12 @@ def check_payout(cluster, is_control):
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no payout")
+    _, small_txid = wait_for_payouts(cluster, 2)
+    # Only the payout of the large output confirms.
+    cluster.processes["sweep"].send_signal(signal.SIGSTOP)
+    cluster.call_ledger("simevict", small_txid)
     cluster.mine_blocks(1)
+    cluster.processes["sweep"].send_signal(signal.SIGCONT)
     if (wallet_sat := cluster.get_balance(cluster.wallet_address)) != 280_000:
         return False, "280,000 sat in the wallet after the first payout", f"{wallet_sat=}"
     require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no second payout")

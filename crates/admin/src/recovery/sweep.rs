@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Script, ScriptBuf};
+use bitcoin::{OutPoint, Script, ScriptBuf, Txid};
 use lnquorum_client::SlotRecord;
 use lnquorum_ledger::{LedgerView, RpcError, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
@@ -59,6 +59,9 @@ pub struct Progress {
     /// In the result of a sweep with a plan, what each script has received from the accounts since
     /// its start. That includes withdrawals and the payouts of replaced plans.
     pub payouts_sat: BTreeMap<ScriptBuf, u64>,
+    /// In that result, the unconfirmed payouts whose inputs are too small for a replacement at the
+    /// estimate. `wallet_sat` includes those inputs.
+    pub irreplaceable_txids: BTreeSet<Txid>,
 }
 
 impl Progress {
@@ -148,6 +151,7 @@ impl Recovery {
         let mut first_drain_height = None;
         let mut unrequested = commitments;
         let (mut account_outpoints, mut payout_errors) = (BTreeSet::new(), BTreeSet::new());
+        let mut irreplaceable_txids = BTreeSet::new();
         let mut receipts = listing.into();
         loop {
             self.claim_receipts(&onchain, &mut receipts);
@@ -204,6 +208,7 @@ impl Recovery {
                     accounts,
                     &mut account_outpoints,
                     &mut payout_errors,
+                    &mut irreplaceable_txids,
                 );
                 let error = match drain.await {
                     Ok(true) => {
@@ -237,6 +242,7 @@ impl Recovery {
                             Ok((None, payouts_sat)) => {
                                 return Ok(Progress {
                                     payouts_sat,
+                                    irreplaceable_txids,
                                     ..self.measure_progress(&onchain, progress.key_search)
                                 });
                             }
@@ -366,7 +372,8 @@ impl Recovery {
 
     /// Returns whether a payout of `accounts` has failed, or any wallet output has a spend that is not
     /// confirmed yet. Adds the inputs of the payouts to `account_outpoints`, and logs each error that
-    /// `last_errors`, those of the previous call, lacks.
+    /// `last_errors`, those of the previous call, lacks. It updates `irreplaceable_txids`, and ignores
+    /// those spends.
     async fn drain_wallet(
         &self,
         onchain: &OnChain,
@@ -374,6 +381,7 @@ impl Recovery {
         accounts: &[Account],
         account_outpoints: &mut BTreeSet<OutPoint>,
         last_errors: &mut BTreeSet<String>,
+        irreplaceable_txids: &mut BTreeSet<Txid>,
     ) -> Result<bool, OnChainError> {
         let outpoints = self.list_account_outpoints();
         let openings = (self.openings.iter()).filter_map(|(state, _)| state.channel.as_ref());
@@ -399,6 +407,10 @@ impl Recovery {
             tracing::warn!(%error, "cannot drain the wallet; retrying");
         }
         *last_errors = errors;
+        for txid in drain.irreplaceable_txids.difference(irreplaceable_txids) {
+            tracing::warn!(%txid, "no fee within the caps replaces this payout at the estimate");
+        }
+        *irreplaceable_txids = drain.irreplaceable_txids;
         let spenders = self
             .follower
             .get_rpc()
@@ -408,7 +420,7 @@ impl Recovery {
         self.follower.wait_until_current().await;
         Ok(!drain.payout_txids.is_empty()
             || !last_errors.is_empty()
-            || spenders.iter().any(Option::is_some)
+            || (spenders.iter().flatten()).any(|txid| !irreplaceable_txids.contains(txid))
             || self.list_account_outpoints() != outpoints)
     }
 }

@@ -316,15 +316,27 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
     let outcome = format!(
         "{payout}. {remaining_sat} sat remain in outputs that are too small for the current feerate."
     );
+    let summary = match progress.irreplaceable_txids.is_empty() {
+        true => "The funds that were found are swept",
+        false => "Recovery is incomplete",
+    };
     match describe_lost_state(&recovery) {
         None if progress.count_uncertified() > 0 => println!(
-            "The funds that were found are swept: {outcome}\n{} channels are still open, and only their peers can close them; `recover status` lists them.\nKeep the devices, and run this again after a peer has closed.",
+            "{summary}: {outcome}\n{} channels are still open, and only their peers can close them; `recover status` lists them.\nKeep the devices, and run this again after a peer has closed.",
             progress.count_uncertified()
         ),
+        None if !progress.irreplaceable_txids.is_empty() => {
+            println!("{summary}: {outcome}");
+        }
         None => println!("Recovery is complete: {outcome}"),
         Some(text) => println!(
-            "{text} HTLCs and our own commitments cannot be found from the keys.\nThe funds that were found are swept: {outcome} Keep the devices, and run this again after a peer has closed."
+            "{text} HTLCs and our own commitments cannot be found from the keys.\n{summary}: {outcome} Keep the devices, and run this again after a peer has closed."
         ),
+    }
+    for txid in &progress.irreplaceable_txids {
+        println!(
+            "Payout {txid} of some remaining outputs is unconfirmed, and pays less than the estimate. Keep the devices, and run this again when the feerate has fallen."
+        );
     }
     print_unfunded_count(&progress);
     Ok(())

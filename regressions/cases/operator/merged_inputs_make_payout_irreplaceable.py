@@ -1,0 +1,25 @@
+"""Small inputs must not prevent the replacement of a large one's payout after a rise from 10 to 300 sat/vB.
+
+The wallet has one output of 120,000 sat and three of 1,200 sat. With --control it has only the first.
+"""
+
+from operator_harness import mine_until_exit
+from rotation_harness import DESTINATION, run_scenario
+from sweep_harness import set_feerates, start_sweep
+
+MIN_PAYOUT_SAT = 85_500
+
+
+def check_payout(cluster, is_control):
+    outputs = [(120_000, 1)] + ([] if is_control else [(1_200, 3)])
+    start_sweep(cluster, outputs, 10)
+    set_feerates(cluster, 300)
+    status, paid_sat = mine_until_exit(cluster, "sweep", 300), cluster.get_balance(DESTINATION)
+    return (
+        status == 0 and paid_sat >= MIN_PAYOUT_SAT,
+        f"exit status 0 and a payout of at least {MIN_PAYOUT_SAT} sat",
+        f"{status=}, {paid_sat=}: {cluster.read_last_line('sweep')}",
+    )
+
+
+run_scenario(check_payout)

@@ -1,0 +1,38 @@
+"""A recovery without channels, whose wallet has only the given outputs."""
+
+from operator_harness import approve_plan, freeze_devices
+from rotation_harness import require_true, wait_until
+
+DEVICE_INDEXES = (0, 1, 2)
+
+
+def set_feerates(cluster, estimate, mining=None):
+    """Sets the estimate and the least feerate in a block, in sat/vB."""
+    cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": estimate, "mining_sat_per_vb": mining or estimate})
+
+
+def start_sweep(cluster, outputs, sat_per_vb, limits=None):
+    """Funds the wallet with `outputs`, pairs of a value in sat and a count, and waits for the first payout."""
+    fund_address = cluster.fund_address
+    cluster.fund_address = lambda *_: None
+    cluster.set_up(slot_pool_size=4, limits=limits)
+    cluster.fund_address = fund_address
+    for value_sat, output_count in outputs:
+        fund_address(cluster.wallet_address, value_sat, output_count)
+    for index in DEVICE_INDEXES:
+        cluster.start_voter(f"device{index}")
+    set_feerates(cluster, sat_per_vb)
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    return wait_for_payouts(cluster, 1)
+
+
+def wait_for_payouts(cluster, payout_count):
+    """Returns the mempool's txids in ascending order of size, once it has at least `payout_count`."""
+    require_true(
+        wait_until(lambda: len(cluster.call_ledger("getrawmempool")) >= payout_count, 60),
+        f"the mempool has fewer than {payout_count} payouts",
+    )
+    txids = cluster.call_ledger("getrawmempool")
+    return sorted(txids, key=lambda txid: cluster.call_ledger("getmempoolentry", txid)["vsize"])

@@ -12,4 +12,7 @@ It ends with `Recovery is incomplete`, counts those inputs as remaining, and nam
 
 **Cost.** After such a rise, the operator repeats `sweep`. A rise before the first block can now leave the payout of small outputs unconfirmed, where it would not have been broadcast.
 
+**First attempt.** With `--drain-early`, the extra payout delayed that of the fee reserve, which then replaced an anchor spend that was broadcast meanwhile (6 of 6 runs).
+Each payout now omits the inputs that the mempool spends by then (0 of 3). That race has no test in CI: the option can also take the last fee input before the close does.
+
 **Tests.** The cases `operator/small_payout_misses_low_feerate`, `operator/deposits_postpone_small_payout` and `operator/sweep_waits_for_irreplaceable_payout`.

@@ -88,13 +88,12 @@ impl Wallet {
             drain: Drain::default(),
         };
         pass.drain.outpoints.extend(pass.outputs.keys());
-        let target = FeeTarget::new(feerate, None, None);
         for &account in accounts {
             let unspent = (outputs.iter())
                 .filter(|output| output.account == account && output.spending_txid.is_none());
             let inputs = Vec::from_iter(unspent.map(|output| output.input));
             for batch in partition_inputs(inputs, feerate, &pass.limits) {
-                let result = pass.send_payout(account, &batch, target).await;
+                let result = pass.pay_unspent_inputs(account, batch).await;
                 pass.drain.errors.extend(result.err());
             }
         }
@@ -107,6 +106,21 @@ impl Wallet {
 }
 
 impl DrainPass<'_> {
+    /// Pays out the `inputs` that are still unspent: a claim may have taken one during an earlier payout.
+    async fn pay_unspent_inputs(
+        &mut self,
+        account: Account,
+        inputs: Vec<WalletInput>,
+    ) -> Result<bool, OnChainError> {
+        let outpoints = Vec::from_iter(inputs.iter().map(|input| input.outpoint));
+        let rpc = self.wallet.follower.get_rpc();
+        let spenders = rpc.get_mempool_spenders(&outpoints).await?;
+        let unspent = (inputs.into_iter().zip(spenders))
+            .filter_map(|(input, spender)| spender.is_none().then_some(input));
+        let target = FeeTarget::new(self.feerate, None, None);
+        (self.send_payout(account, &Vec::from_iter(unspent), target)).await
+    }
+
     /// Makes the inputs of the mempool's `txid` leave the accounts at the estimate.
     async fn bump_spender(&mut self, txid: Txid) -> Result<(), OnChainError> {
         let rpc = self.wallet.follower.get_rpc();

@@ -70,13 +70,25 @@ async fn penalties_use_the_htlcs_of_all_voters_and_need_none_for_a_second_level_
         .await
         .unwrap()
         .slot;
-    scenario.cluster.kill(Process::Node);
-    let (breach, _) = confirm_breach(&scenario).await;
     let directory = scenario
         .cluster
         .load_coordinator(Name::Watchtower(0))
         .unwrap();
     let backend = PartialHistoryBackend(Client::connect(&directory).await.unwrap());
+    // The node reports no HTLC before the voters have certified its last step.
+    wait_until("a certified state without HTLCs", async || {
+        let record = backend.read_record(slot).await.ok()?;
+        record
+            .state
+            .channel
+            .as_ref()?
+            .htlcs
+            .is_empty()
+            .then_some(())
+    })
+    .await;
+    scenario.cluster.kill(Process::Node);
+    let (breach, _) = confirm_breach(&scenario).await;
     let record = wait_until("the record", async || backend.read_record(slot).await.ok()).await;
     let follower = Follower::start(scenario.ledger.get_rpc().clone(), FollowerConfig::default());
     let (onchain, _) = OnChain::start(Arc::new(backend), follower, OnChainConfig::for_recovery());

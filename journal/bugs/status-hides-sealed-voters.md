@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-The report's case in `regressions/`, and the unit tests of `status`.
+`rotation/status_hides_sealed_voters`, and the unit tests of `status`.

@@ -18,4 +18,4 @@ None.
 
 ## Tests
 
-The report's case in `regressions/`.
+`rotation/status_reports_empty_reserve`.

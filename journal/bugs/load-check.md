@@ -5,6 +5,7 @@ Model-run tests use these scripts to run a cluster as separate processes under l
 
 | Directory | Content |
 |---|---|
-| `drafts/load` | the node's load, its faults and the checker; its README has the commands |
+| `drafts/load` | the load of a node or gateway, its faults and the checkers; its README has the commands and each promise's coverage |
+| `drafts/upgrade` | an upgrade from `5aad9f0` by the changelog, under load |
 | `drafts/gateway` | a load through the gateway, and a hostile caller |
 | `drafts/operator` | upgrades from `5aad9f0` with HTLCs, withdrawals and the gateway |

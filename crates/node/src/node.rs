@@ -56,6 +56,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// Returns the higher of `height` and K voters' height, because the node's bitcoind can lag.
+    pub fn raise_to_voter_height(&self, height: u32) -> u32 {
+        height.max(self.client.get_confirmed_height().unwrap_or(0))
+    }
+
     pub fn get_chain_hash(&self) -> ChainHash {
         self.client.cluster().manifest().roster.chain_hash.into()
     }
@@ -165,7 +170,9 @@ pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), Ht
         .limits
         .max_expiry_distance_blocks
         .saturating_sub(EXTRA_EXPIRY_MARGIN_BLOCKS);
-    if !(min_distance..=max_distance).contains(&cltv_expiry.saturating_sub(height)) {
+    if cltv_expiry.saturating_sub(node.raise_to_voter_height(height)) < min_distance
+        || cltv_expiry.saturating_sub(height) > max_distance
+    {
         return Err(HtlcRefusal::InvalidExpiry);
     }
     Ok(())

@@ -1,6 +1,7 @@
 //! Keeps the voters' records of the node's own payments, which replace a history that is lost, old
 //! or on another host.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_client::{ClientError, StepRequest};
@@ -74,6 +75,24 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
 
 /// Certifies the paid parts that only the history has, such as those of format 4.
 pub(crate) async fn certify_history(node: &Node) {
+    let missing = list_uncertified_records(node);
+    certify_records(node, &missing).await;
+    let missing_count = count_uncertified_records(node);
+    (node.payments.is_history_certified).store(missing_count == 0, Ordering::SeqCst);
+    if !missing.is_empty() {
+        tracing::info!(missing_count, "uploaded the old payments to the voters");
+    }
+}
+
+/// Counts the paid parts that another host would pay again, until [`certify_history`] has none left.
+pub(crate) fn count_uncertified_records(node: &Node) -> usize {
+    match node.payments.is_history_certified.load(Ordering::SeqCst) {
+        true => 0,
+        false => list_uncertified_records(node).len(),
+    }
+}
+
+fn list_uncertified_records(node: &Node) -> Vec<PaymentRecord> {
     let records = get_records(node);
     let mut missing = node.payment_history.list_paid_records();
     missing.retain(|paid| {
@@ -82,7 +101,7 @@ pub(crate) async fn certify_history(node: &Node) {
                 .is_none_or(|evicted| !evicted.filter.may_contain(&paid.payment_hash))
     });
     missing.sort_by_key(|paid| paid.route.cltv_expiry);
-    certify_records(node, &missing).await;
+    missing
 }
 
 async fn certify_records(node: &Node, records: &[PaymentRecord]) {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -45,6 +45,8 @@ pub(crate) struct Payments {
     pub table_lock: tokio::sync::Mutex<()>,
     /// Whether the parts from before the start are registered.
     is_resumed: watch::Sender<bool>,
+    /// Whether the voters have every paid part from before the start.
+    pub is_history_certified: AtomicBool,
 }
 
 impl Payments {
@@ -540,7 +542,8 @@ async fn send_part(
     amount_msat: u64,
 ) -> Result<Outcome, ControlError> {
     let build_error = |reason: HtlcRefusal| ControlError::Unavailable(reason.to_string());
-    let cltv_expiry = node.follower.get_height().unwrap_or(0) + PAYMENT_EXPIRY_BLOCKS;
+    let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
+    let cltv_expiry = height + PAYMENT_EXPIRY_BLOCKS;
     check_offer_expiry(node, cltv_expiry).map_err(build_error)?;
     let route = Route {
         slot: channel.slot,

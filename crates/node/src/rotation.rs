@@ -46,6 +46,11 @@ impl RotationHandle {
         }
     }
 
+    /// Tells whether any run of this process has called [`Self::mark_fenced`].
+    pub(crate) fn is_marked_fenced(&self) -> bool {
+        self.fenced_marker.get().is_some()
+    }
+
     /// Serves [`Self::switch_roster`] for the node whose `directory` is from `path`. It never returns.
     pub(crate) async fn serve_requests(
         &self,
@@ -57,10 +62,18 @@ impl RotationHandle {
         let (sender, mut requests) = mpsc::channel(1);
         *self.requests.lock() = Some(sender);
         while let Some(reply) = requests.recv().await {
+            // Every rotation drains the latest epoch. If it has ended before this run's drain, that
+            // epoch is another process's, and the voters' new keys keep them from reporting it.
+            let cluster = handle.node.client.cluster();
+            let is_superseded = block_in_place(|| directory.reload_public_files(path))
+                .is_ok_and(|next| next.manifest.roster.voters != cluster.voters());
+            if is_superseded {
+                self.mark_fenced(path);
+            }
             let result = handle.node.switch_roster(path, directory).await;
             match &result {
                 Ok(()) => {}
-                Err(_) if handle.node.client.is_fenced() => {
+                Err(_) if is_superseded || handle.node.client.is_fenced() => {
                     tracing::info!("the node is fenced, and stays idle through the rotation");
                 }
                 Err(error) => tracing::warn!("the node restarts for the rotation: {error}"),

@@ -85,6 +85,10 @@ pub async fn run_node(
     let client = Client::open(&directory, Arc::new(follower.clone()))
         .await
         .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
+    // The voters now report an active node, so `status` must be able to tell that it is starting.
+    let token = control::create_token(path)
+        .map_err(|error| NodeError::new("cannot write the control token", error))?;
+    let control_listener = bind_listener(config.control_listen)?;
     (client
         .start_exporter(&directory, Arc::new(follower.clone()))
         .await)
@@ -96,10 +100,7 @@ pub async fn run_node(
     let payment_history = PaymentHistory::load(payment_store.clone()).map_err(build_read_error)?;
     let fee_policies = FeePolicies::load(payment_store.clone()).map_err(build_read_error)?;
     let accounting = Accounting::load(payment_store.clone()).map_err(build_read_error)?;
-    let token = control::create_token(path)
-        .map_err(|error| NodeError::new("cannot write the control token", error))?;
     let peer_listener = bind_listener(config.peer_listen)?;
-    let control_listener = bind_listener(config.control_listen)?;
 
     let handle = NodeHandle::start(NodeParts {
         client: client.clone(),
@@ -148,7 +149,7 @@ pub async fn run_node(
     (node.accounting.clone().commit_queue().await)
         .map_err(|error| NodeError::new("cannot store the history", error))?;
     Ok(NodeExit {
-        was_fenced: client.is_fenced(),
+        was_fenced: client.is_fenced() || rotation.is_marked_fenced(),
     })
 }
 

@@ -125,7 +125,8 @@ impl Wallet {
         let rpc = self.follower.get_rpc();
         let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
         let is_leased = self.lease_funding_inputs(plan);
-        if (rpc.get_mempool_spenders(&outpoints).await?).contains(&Some(plan.txid)) {
+        let spenders = rpc.get_mempool_spenders(&outpoints).await?;
+        if spenders.contains(&Some(plan.txid)) {
             let funding = rpc.get_transaction(plan.txid).await?;
             plan.check_transaction(&funding)?;
             return match self.bump_funding(plan, slot, &funding, true).await {
@@ -142,7 +143,11 @@ impl Wallet {
             };
         }
         self.check_fundable(slot)?;
-        if !is_leased {
+        if !is_leased
+            || outpoints
+                .iter()
+                .any(|outpoint| self.is_spent_in_block(outpoint))
+        {
             if let Some(outpoint) = self.find_missing_output(&outpoints) {
                 return Err(OnChainError::Refused(format!(
                     "input {outpoint} of the funding is spent or unconfirmed"
@@ -152,6 +157,13 @@ impl Wallet {
                 "another transaction has reserved an input of the funding".into(),
             ));
         }
+        if let Some((outpoint, _)) =
+            (outpoints.iter().zip(spenders)).find(|(_, txid)| txid.is_some())
+        {
+            return Err(OnChainError::Refused(format!(
+                "another transaction in the mempool spends input {outpoint} of the funding"
+            )));
+        }
         let request = SpendRequest {
             purpose: Purpose::Funding(vec![slot]),
             wallet_inputs: plan.inputs.clone(),
@@ -159,15 +171,32 @@ impl Wallet {
             account: Account::Wallet,
         };
         let funding = self.backend.sign_spend(request).await?;
-        if let Some(outpoint) = self.find_mempool_conflict(&funding, None).await? {
+        // The signature has certified a charge, so no later error may promise that nothing changed.
+        (self.send_funding(plan, slot, &funding).await).map_err(|error| {
+            OnChainError::Unavailable(format!(
+                "funding {} is signed, but its broadcast failed: {error}",
+                plan.txid
+            ))
+        })
+    }
+
+    /// Submits the signed `funding`, with a child if the ledger rejects it alone.
+    async fn send_funding(
+        &self,
+        plan: &FundingPlan,
+        slot: Slot,
+        funding: &Transaction,
+    ) -> Result<(), OnChainError> {
+        let rpc = self.follower.get_rpc();
+        if let Some(outpoint) = self.find_mempool_conflict(funding, None).await? {
             return Err(OnChainError::Refused(format!(
                 "another transaction in the mempool spends input {outpoint} of the funding"
             )));
         }
-        if let Err(error) = rpc.send_transaction_strictly(&funding).await {
+        if let Err(error) = rpc.send_transaction_strictly(funding).await {
             let error = OnChainError::from(error);
             // The mempool's lowest feerate may have risen above the plan's.
-            match self.bump_funding(plan, slot, &funding, false).await {
+            match self.bump_funding(plan, slot, funding, false).await {
                 Ok(true) => {}
                 // Without a verdict on the funding, the ledger may have relayed it.
                 Err(bump_error) if !error.is_unavailable() => return Err(bump_error),

@@ -6,7 +6,8 @@ use lnquorum_channel::Side;
 use lnquorum_client::{ClientError, Origin};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Channel, Evidence, LiveHtlc, Operation, PAYMENT_SLOT, Refusal, Rule, Slot, Source, Ticket,
+    Act, Channel, Evidence, LiveHtlc, Missing, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
+    Source, Ticket,
 };
 
 use super::Service;
@@ -63,8 +64,12 @@ impl Service {
                     .get_settings()
                     .limits
                     .check_small_forward(&route)?;
-                self.wait_for_channels(&[]).await;
-                if let Some(height) = self.follower.get_height() {
+                let is_current = self.wait_for_channels(&[]).await && self.has_voters_height();
+                let height = self.follower.get_height();
+                if !is_current && height < Some(route.cltv_expiry) {
+                    return Err(Refusal::NotYet(Missing::Ledger).into());
+                }
+                if let Some(height) = height {
                     Rule::FailBack.require_at_least(
                         "height of a write-off",
                         height,

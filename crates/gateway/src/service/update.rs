@@ -257,6 +257,23 @@ impl Service {
         (self.client.check_watchtowers())
             .and_then(|()| self.client.check_allowance_slot())
             .map_err(|violation| build_error(None, violation))?;
+        // The gateway's bitcoind can lag or fail, and the devices count from their own height.
+        if let Some(height) = self.client.get_confirmed_height()
+            && !self.has_voters_height()
+        {
+            let margin_blocks = self.client.get_settings().limits.min_expiry_margin_blocks;
+            for live in &channel.htlcs {
+                if let Some((ticket, backing)) = live.get_backing()
+                    && backing != Backing::Probe
+                    && new_tickets.contains(&ticket)
+                {
+                    let distance_blocks = live.htlc.cltv_expiry.saturating_sub(height);
+                    Rule::ExpiryMargin
+                        .require_at_least("blocks until expiry", distance_blocks, margin_blocks)
+                        .map_err(|violation| build_error(Some(ticket), violation))?;
+                }
+            }
+        }
         if self.client.check_offers(state).is_ok() {
             return Ok(());
         }

@@ -419,8 +419,8 @@ impl ChannelTask {
             .get_settings()
             .limits
             .max_expiry_distance_blocks;
-        let cltv_expiry =
-            self.node.follower.get_height()? + PROBE_EXPIRY_BLOCKS.min(max_distance_blocks / 2);
+        let height = (self.node).raise_to_voter_height(self.node.follower.get_height()?);
+        let cltv_expiry = height + PROBE_EXPIRY_BLOCKS.min(max_distance_blocks / 2);
         let mut shared = self.handle.shared.lock();
         let ticket = shared.next_ticket;
         shared.next_ticket += 1;

@@ -182,6 +182,7 @@ fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
             .min(),
         htlc_refusal: (node.find_htlc_overload())
             .or_else(|| get_offer_height(node, &node.client.get_settings()).err()),
+        uncertified_part_count: crate::payment_records::count_uncertified_records(node),
         health: encode_answer(node.client.get_health())?,
     })
 }

@@ -142,6 +142,9 @@ pub struct NodeInfo {
     pub nearest_htlc_expiry: Option<u32>,
     /// Why a new HTLC would be refused now, whatever its route.
     pub htlc_refusal: Option<lnquorum_client::HtlcRefusal>,
+    /// Paid parts that only this host's history has, so that another host would pay them again.
+    #[serde(default)]
+    pub uncertified_part_count: usize,
     /// The coordinator's health snapshot.
     pub health: serde_json::Value,
 }

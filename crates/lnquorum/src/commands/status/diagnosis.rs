@@ -85,7 +85,7 @@ impl StatusReport {
         let is_suspended = self.limits.as_ref().is_some_and(|limits| limits.suspended);
         let checks = [
             self.check_quorum("update", self.update_quorum, [No, Yes, Yes]),
-            self.check_node(),
+            self.check_node().or_else(|| self.check_node_start()),
             self.check_watchtowers(),
             self.check_settings_version(),
             is_suspended.then(|| Problem::from_refusal(HtlcRefusal::Suspended, [No, Yes, Yes])),
@@ -157,6 +157,26 @@ impl StatusReport {
             reason: "no node or gateway is connected to the voters".into(),
             remedy: "start it, or check its log",
             verdicts: [No, Yes, Yes],
+        })
+    }
+
+    fn check_node_start(&self) -> Option<Problem> {
+        if self.is_node_unresponsive {
+            return Some(Problem {
+                code: "unresponsive_node",
+                reason: "the node of this directory does not answer".into(),
+                remedy: "wait until it has started, or check its log",
+                verdicts: [Unknown, Yes, Yes],
+            });
+        }
+        let count = self.uncertified_part_count;
+        (count > 0).then(|| Problem {
+            code: "uncertified_payments",
+            reason: format!(
+                "the voters lack {count} paid parts, which another host would pay again"
+            ),
+            remedy: "keep the node running until it has uploaded them, and do not fail over",
+            verdicts: [Yes; 3],
         })
     }
 

@@ -56,10 +56,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (directory.voter_addresses().into_iter()).any(|address| address.is_none());
     super::block_on(async {
         loop {
-            let (answers, node) = tokio::join!(
+            let (answers, mut node) = tokio::join!(
                 query::query_voters(&directory, &cluster),
                 query::query_node(&args.dir, has_dialing_voter)
             );
+            // The voters can have answered for a node that started after it refused the connection.
+            if matches!(&node, Some(Err(error)) if !error.is::<query::QueryTimeout>()) {
+                node = query::query_node(&args.dir, has_dialing_voter).await;
+            }
             let report = StatusReport::build(
                 &cluster,
                 &names,

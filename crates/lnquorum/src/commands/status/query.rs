@@ -34,9 +34,22 @@ pub struct VoterAnswer {
 pub struct NodeAnswer {
     pub health: Health,
     pub htlc_refusal: Option<HtlcRefusal>,
+    pub uncertified_part_count: usize,
     /// By voter; empty unless it was requested.
     pub histories: Vec<Option<HistoryProgress>>,
 }
+
+/// The error of a query that got neither an answer nor a refusal.
+#[derive(Debug)]
+pub struct QueryTimeout;
+
+impl std::fmt::Display for QueryTimeout {
+    fn fmt(&self, output: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(output, "no answer within {QUERY_TIMEOUT:?}")
+    }
+}
+
+impl std::error::Error for QueryTimeout {}
 
 struct Endpoints {
     query: Endpoint,
@@ -94,6 +107,7 @@ pub async fn query_node(
             },
             health: serde_json::from_value(info.health)?,
             htlc_refusal: info.htlc_refusal,
+            uncertified_part_count: info.uncertified_part_count,
         })
     };
     Some(run_with_timeout(query).await)
@@ -101,9 +115,7 @@ pub async fn query_node(
 
 async fn run_with_timeout<T>(query: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let result = tokio::time::timeout(QUERY_TIMEOUT, query).await;
-    result
-        .ok()
-        .with_context(|| format!("no answer within {QUERY_TIMEOUT:?}"))?
+    result.map_err(|_| QueryTimeout)?
 }
 
 async fn query_voter(

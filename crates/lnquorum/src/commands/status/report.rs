@@ -7,7 +7,7 @@ use lnquorum_setup::{KeyNames, Name, get_unix_time_s};
 use lnquorum_transport::ReceiveError;
 use serde::Serialize;
 
-use super::query::{NodeAnswer, VoterAnswer};
+use super::query::{NodeAnswer, QueryTimeout, VoterAnswer};
 
 /// A voter whose bitcoind answers but gets no blocks falls further behind than this.
 const MAX_LEDGER_LAG_BLOCKS: u64 = 6;
@@ -39,6 +39,10 @@ pub struct StatusReport {
     pub slot_pool_error: Option<String>,
     /// Why the node's observations are missing.
     pub node_error: Option<String>,
+    /// Whether the query of the node timed out, as it does until the node has recovered its states.
+    pub is_node_unresponsive: bool,
+    /// Paid parts that the node has yet to upload to the voters.
+    pub uncertified_part_count: usize,
     pub disputes: Vec<(Name, Name)>,
     /// Whether a watchtower's last pass is recent enough for new HTLCs.
     pub has_current_watchtower: bool,
@@ -261,6 +265,8 @@ impl StatusReport {
             free_slot_count: health.map(|health| health.free_slot_count),
             slot_pool_error: health.and_then(|health| health.slot_pool_error.clone()),
             node_error: node.as_ref().err().map(|error| format!("{error:#}")),
+            is_node_unresponsive: node.as_ref().is_err_and(|error| error.is::<QueryTimeout>()),
+            uncertified_part_count: node.as_ref().map_or(0, |node| node.uncertified_part_count),
             disputes: (health.iter().flat_map(|health| &health.disputes))
                 .map(|&(first, second)| (get_name(first), get_name(second)))
                 .collect(),

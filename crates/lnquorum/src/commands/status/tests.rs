@@ -88,6 +88,20 @@ fn modify_voters(count: usize, modify: fn(&mut VoterRow)) -> impl Fn(&mut Status
 }
 
 #[test]
+fn node_is_unhealthy_until_it_has_uploaded_its_payments() {
+    assert_diagnosis(
+        |report| report.is_node_unresponsive = true,
+        [Unknown, Yes, Yes],
+        &["unresponsive_node"],
+    );
+    assert_diagnosis(
+        |report| report.uncertified_part_count = 1,
+        [Yes; 3],
+        &["uncertified_payments"],
+    );
+}
+
+#[test]
 fn two_bad_devices_are_tolerated_and_three_are_not() {
     let check = |modify, verdicts, code| {
         assert_diagnosis(modify_voters(2, modify), [Yes; 3], &[]);

@@ -1,0 +1,51 @@
+"""A gateway whose bitcoind lags or fails must answer a valid write_off_htlc with UNAVAILABLE, not FAILED_PRECONDITION.
+
+The caller drops a refused update, and the incoming HTLC then expires. The forward expired 2 blocks before the tip.
+--failing: the bitcoind answers every call with error -28 instead of lagging. --control: it has no fault.
+"""
+
+import sys
+import time
+
+from gateway_channel import GatewayChannel
+from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
+from ledger_faults import FaultyLedger
+from onchain_harness import RestartableCluster
+from peer import NODE, PEER, build_addition
+
+AMOUNT_MSAT = 9_000_000
+
+
+def check_write_off():
+    with run_gateway_cluster() as cluster:
+        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
+        ledger = FaultyLedger(cluster, "node")
+        gateway = cluster.start_gateway()
+        incoming, outgoing = GatewayChannel(cluster, PEER), GatewayChannel(cluster, NODE)
+        expiry = cluster.get_height() + 25
+        incoming.commit_updates(PEER, build_addition(AMOUNT_MSAT, expiry + 40))
+        route = {"slot": outgoing.slot, "ticket": 0, "amount_msat": AMOUNT_MSAT, "cltv_expiry": expiry}
+        incoming.call_slot("UpdateRoutes", changes=[{"route_htlc": {"htlc_id": 0, "route": route}}])
+        source = {"ticket": 0, "source_slot": incoming.slot, "source_htlc_id": 0}
+        outgoing.commit_updates(NODE, build_addition(AMOUNT_MSAT, expiry, bytes(32), **source))
+        cluster.mine_blocks(24)
+        cluster.call_gateway("ListOutputs")
+        if not IS_CONTROL:
+            if "--failing" in sys.argv:
+                ledger.is_warming_up = True
+            else:
+                ledger.fix_tip(expiry - 1)
+            time.sleep(1)
+        cluster.mine_blocks(3)
+        time.sleep(1)
+        request = {"changes": [{"write_off_htlc": 0}]}
+        status, detail = gateway.call_once("UpdateRoutes", slot=incoming.slot, **request)
+        ledger.fixed_tip, ledger.is_warming_up = None, False
+        # The same request succeeds at the same height once the fault has ended.
+        cluster.call_gateway("ListOutputs")
+        incoming.call_slot("UpdateRoutes", **request)
+        actual = status if status == "OK" else f"{status} ({detail}) at height {cluster.get_height()}"
+        return status in ("OK", "UNAVAILABLE"), "OK, at once or after UNAVAILABLE", actual
+
+
+run_check(check_write_off)

@@ -10,4 +10,4 @@
 
 **Cost.** A funding that the ledger keeps rejecting gets `UNAVAILABLE` until an input is spent or the channel times out. Its charge stays, because the signature exists.
 
-**Test.** The case `gateway/refused_broadcast_keeps_charge`, also with `--fee-spike`.
+**Tests.** The cases `gateway/refused_broadcast_keeps_charge` and `gateway/rejected_broadcast_promises_no_change`.

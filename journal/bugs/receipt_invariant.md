@@ -30,6 +30,7 @@ An adopted record counts like a silent voter, so a rebuild neither completes nor
 its receipt, and its bare record counted as a disclosure. `read_disclosure` now ignores the records of failed and finished parts.
 
 **Regressions.** [An unseen claim](unseen_claim_fails_paid_invoice.md) and [an unconfirmed claim](unconfirmed_claim_loses_other_parts.md) counted as no claim.
+The fix of the latter needed [a use mark](early_close_reveals_unpaid_preimage.md), which every process but a recovery stores before it acts on `Disclosed`.
 
 **Rejected.** Failing all parts as soon as one expires: if the record may be complete, a watchtower's claim of that part may be about to confirm.
 

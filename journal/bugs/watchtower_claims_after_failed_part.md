@@ -11,6 +11,6 @@ By reading, a later close of the failed part's channel also made it live again, 
 
 **Rejected.** Refreshing the watchtower's states only narrows the race. Undoing the earlier fix loses a part although a watchtower runs.
 
-**Cost.** After a timely close, the node holds an undetermined part beyond its expiry, so that peer may close too. If the outage lasts until its timeout, [the open bug](early_close_reveals_unpaid_preimage.md) applies. Nothing on an update's path.
+**Cost.** After a timely close, the node holds an undetermined part beyond its expiry, so that peer may close too. From that expiry on, [the use mark](early_close_reveals_unpaid_preimage.md) decides. Nothing on an update's path.
 
 **Tests.** `node/watchtower_claims_after_failed_part`, and the client's `part_is_listed_as_expiring_only_if_no_reader_can_disclose`.

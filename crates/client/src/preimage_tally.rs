@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
     ADOPTED_RECORD_HEIGHT, Channel, HtlcPreimage, Limits, MAX_PREIMAGE_COUNT, MIN_CLAIM_BLOCKS,
-    PreimageHeights, PreimageReport, ReceiptDeadlines,
+    PreimageHeights, PreimageReport, ReceiptDeadlines, split_use_mark,
 };
 
 use crate::receipt_verdict::RecordStatus;
@@ -22,6 +22,8 @@ pub(crate) struct PreimageTally<'a> {
     limits: &'a Limits,
     /// The height at which each reporter has recorded a preimage.
     record_heights: BTreeMap<HtlcPreimage, Vec<Option<u32>>>,
+    /// The number of reporters whose record of a preimage has the use mark.
+    mark_counts: BTreeMap<HtlcPreimage, usize>,
     /// The unauthenticated `min_expiry` values of the receipt of each unrouted HTLC.
     receipt_expiries: BTreeMap<u64, BTreeSet<u32>>,
     /// The heights of the reporters' ledger views, in ascending order.
@@ -36,6 +38,7 @@ impl<'a> PreimageTally<'a> {
             channel,
             limits,
             record_heights: BTreeMap::new(),
+            mark_counts: BTreeMap::new(),
             receipt_expiries: BTreeMap::new(),
             ledger_heights: Vec::new(),
         }
@@ -48,7 +51,9 @@ impl<'a> PreimageTally<'a> {
         self.ledger_heights.sort_unstable();
         let preimages = report.preimages.keys().copied().take(MAX_PREIMAGE_COUNT);
         for item in self.channel.select_incoming_preimages(preimages) {
-            (self.record_heights.entry(item).or_default()).push(report.preimages[&item]);
+            let (height, is_marked) = split_use_mark(report.preimages[&item]);
+            (self.record_heights.entry(item).or_default()).push(height);
+            *self.mark_counts.entry(item).or_default() += usize::from(is_marked);
         }
         for live in &self.channel.htlcs {
             if live.htlc.offerer == Side::Remote
@@ -68,9 +73,24 @@ impl<'a> PreimageTally<'a> {
             .nth_back(self.threshold - 1)
     }
 
+    /// Returns the number of reporters whose ledger views have reached `min_height`.
+    pub fn count_reporters_at(&self, min_height: u32) -> usize {
+        (self
+            .ledger_heights
+            .iter()
+            .filter(|&&height| height >= min_height))
+        .count()
+    }
+
+    /// Returns the number of voters that report `item` with the use mark.
+    pub fn count_marks(&self, item: &HtlcPreimage) -> usize {
+        self.mark_counts.get(item).copied().unwrap_or(0)
+    }
+
     /// Tells whether K voters have recorded `item` before the parts of its receipt could fail.
+    /// One use mark proves it: a voter that forges the mark has the preimage, and could reveal it itself.
     fn is_complete(&self, item: &HtlcPreimage, min_expiry: u32) -> bool {
-        self.count_timely_records(item, min_expiry) >= self.threshold
+        self.count_marks(item) > 0 || self.count_timely_records(item, min_expiry) >= self.threshold
     }
 
     /// Judges the record of `item`. Adopted records and the missing reports of `total_count` voters
@@ -87,7 +107,7 @@ impl<'a> PreimageTally<'a> {
         let adopted = (heights.iter()).filter(|height| **height == Some(ADOPTED_RECORD_HEIGHT));
         let unknown_count = adopted.count() + total_count.saturating_sub(self.reporter_count);
         match self.count_timely_records(item, min_expiry) {
-            count if count >= self.threshold => RecordStatus::Complete,
+            _ if self.is_complete(item, min_expiry) => RecordStatus::Complete,
             count if count + unknown_count >= self.threshold => RecordStatus::Unknown,
             _ => RecordStatus::Incomplete,
         }
@@ -99,7 +119,7 @@ impl<'a> PreimageTally<'a> {
         (heights.filter(|height| **height < Some(failure_height))).count()
     }
 
-    /// Tells whether further reports could show that a preimage was recorded in time.
+    /// Tells whether further reports could show that a preimage was recorded in time, or has the use mark.
     pub fn is_disputed(&self) -> bool {
         let height = self.get_ledger_height().unwrap_or(0);
         self.record_heights.keys().any(|item| {
@@ -107,10 +127,13 @@ impl<'a> PreimageTally<'a> {
             let last_height = live.map_or(u32::MAX, |live| {
                 live.htlc.cltv_expiry.saturating_sub(MIN_CLAIM_BLOCKS)
             });
-            (height > last_height
-                && self
-                    .find_height(item)
-                    .is_none_or(|found| found > last_height))
+            let expiries = item.htlc_id.and_then(|id| self.receipt_expiries.get(&id));
+            let is_expired = (expiries.into_iter().flatten()).any(|&expiry| height >= expiry);
+            (is_expired && self.count_marks(item) == 0)
+                || (height > last_height
+                    && self
+                        .find_height(item)
+                        .is_none_or(|found| found > last_height))
                 || self
                     .iter_incomplete_deadlines(item)
                     .any(|deadlines| height >= deadlines.timeout_height)

@@ -9,7 +9,7 @@ pub(crate) enum PartStatus {
     Live,
     /// The part expires before a claim could confirm, a pending step fails it, or its state is unknown.
     Doubtful,
-    /// A certified state has failed or finished the part.
+    /// A certified state has failed or finished the part, or it has expired before any process used the preimage.
     Failed,
 }
 

@@ -253,8 +253,8 @@ impl Client {
         try_join_all(writes).await.map(drop)
     }
 
-    /// Records the preimage of the released `receipt` on a close quorum, unless it is too late to
-    /// claim all sources. Call [`Self::confirm_epoch`] first, so that no disclosure starts in an outage.
+    /// Records the preimage of the released `receipt` on a close quorum, and then its use mark, unless it is
+    /// too late to claim all sources. Call [`Self::confirm_epoch`] first, so that no disclosure starts in an outage.
     /// Claim the sources only once this or [`Self::is_receipt_disclosed`] returns true. Fulfill them only
     /// after [`Self::record_receipt_preimage`] and the record of [`ReceiptStage::Disclosed`].
     pub async fn disclose_receipt(&self, receipt: &Receipt) -> Result<bool> {
@@ -264,7 +264,28 @@ impl Client {
         }
         (self.write_receipt_preimage(receipt, self.cluster().quorums().close)).await?;
         // After a delayed write, only the heights of the voters' records tell whether it counts.
+        let Some(min_expiry) = (self.find_min_expiry(&receipt.sources)).filter(|_| is_claimable())
+        else {
+            return Ok(false);
+        };
+        self.write_use_mark(receipt, min_expiry).await?;
         Ok(is_claimable())
+    }
+
+    /// Stores on a close quorum that this process is about to use the preimage of `receipt`, whose record
+    /// is complete. A voter refuses from `expiry_height` on.
+    async fn write_use_mark(&self, receipt: &Receipt, expiry_height: u32) -> Result<()> {
+        let voter_count = self.cluster().quorums().close;
+        let writes = self.list_live_slots(receipt).into_iter().map(async |slot| {
+            let request = Request::MarkPreimages {
+                slot,
+                sequence: self.require_state(slot)?.sequence,
+                preimages: receipt.list_preimages(slot),
+                expiry_height,
+            };
+            (self.record_on_voters(request, voter_count, "a quorum to mark the preimages")).await
+        });
+        try_join_all(writes).await.map(drop)
     }
 
     /// Like [`Self::record_preimages`], for all live sources of a `receipt` that is disclosed.
@@ -555,6 +576,7 @@ impl Client {
         let settings = self.get_settings();
         let state = self.require_state(slot)?;
         let channel = state.get_channel()?;
+        let close_count = self.cluster().quorums().close;
         let (mut disclosed, mut withheld) = (BTreeMap::new(), Vec::new());
         let reports = self.read_encrypted_receipts(slot, voter_count).await?;
         let receipts = self.authenticate_receipts(&reports, preimages, is_recovery);
@@ -594,14 +616,43 @@ impl Client {
                 .map(|item| tally.get_record_status(item, header.min_expiry, total_count))
                 .fold(RecordStatus::Incomplete, Ord::max);
             let known_height = tally.get_ledger_height().max(own_height).unwrap_or(0);
+            let mark_count = (items.iter().map(|item| tally.count_marks(item))).fold(0, usize::max);
+            // So many reporters include K of any close quorum. A recovery's claims have no mark.
+            let min_reporter_count = total_count - close_count + self.get_signer_count();
+            let is_unused =
+                !is_recovery && mark_count == 0 && tally.reporter_count >= min_reporter_count;
+            let mut part_status = self.get_part_status(&receipt, known_height, ledger);
+            // A timely close counts beyond an expiry only because a claim may have been broadcast.
+            if is_unused && part_status == PartStatus::Live && known_height >= header.min_expiry {
+                let is_final = record_status == RecordStatus::Complete
+                    && tally.count_reporters_at(header.min_expiry) >= min_reporter_count;
+                part_status = match is_final {
+                    true => PartStatus::Failed,
+                    false => PartStatus::Doubtful,
+                };
+            }
             let evidence = ReceiptEvidence {
                 is_public,
                 is_history_known,
-                part_status: self.get_part_status(&receipt, known_height, ledger),
+                part_status,
                 record_status,
                 may_disclose: !is_recovery && is_timely && (is_begun || is_due),
             };
-            let verdict = evidence.compute_verdict();
+            let mut verdict = evidence.compute_verdict();
+            if verdict == ReceiptVerdict::Disclosed
+                && !(is_public || is_recovery || mark_count >= close_count)
+            {
+                // A mark that may exist is copied at any height.
+                let expiry_height = match mark_count == 0 && known_height < header.min_expiry {
+                    true => header.min_expiry,
+                    false => u32::MAX,
+                };
+                // An error must not withhold the other preimages of this read.
+                let result = self.write_use_mark(&receipt, expiry_height).await;
+                if result.is_err() && mark_count == 0 {
+                    verdict = ReceiptVerdict::Undetermined;
+                }
+            }
             if verdict != ReceiptVerdict::Disclosed || record_status != RecordStatus::Complete {
                 preimages.retain(|item, _| !items.contains(item));
             }
@@ -612,14 +663,16 @@ impl Client {
                     }
                 }
                 ReceiptVerdict::Disclosable => {
-                    disclosed.insert(receipt, (items, deadlines.failure_height));
+                    disclosed.insert(
+                        receipt,
+                        (items, deadlines.failure_height, header.min_expiry),
+                    );
                 }
                 ReceiptVerdict::Undetermined => withheld.push((receipt, true)),
                 ReceiptVerdict::Undisclosed => withheld.push((receipt, false)),
             }
         }
         if !disclosed.is_empty() {
-            let close_count = self.cluster().quorums().close;
             let write = |receipt| self.write_receipt_preimage(receipt, close_count);
             try_join_all(disclosed.keys().map(write)).await?;
             // A write that is delayed until `failure_height` does not count.
@@ -628,8 +681,9 @@ impl Client {
                 .read_tallies(&states, &settings.limits, voter_count)
                 .await?;
             let height = tallies[0].get_ledger_height().unwrap_or(u32::MAX);
-            for (items, failure_height) in disclosed.into_values() {
+            for (receipt, (items, failure_height, min_expiry)) in disclosed {
                 if height < failure_height {
+                    self.write_use_mark(&receipt, min_expiry).await?;
                     preimages.extend(items.into_iter().map(|item| (item, None)));
                 }
             }

@@ -19,10 +19,30 @@ pub const MIN_CLAIM_BLOCKS: u32 = 2;
 /// Such a record may or may not have been timely, so a reader counts the voter as silent.
 pub const ADOPTED_RECORD_HEIGHT: u32 = u32::MAX;
 
+/// The bit of a recorded height that is the **use mark**: a process may have given the preimage to its
+/// resolver. It is part of the height, so that reports and rotations carry it with the record.
+const USE_MARK_BIT: u32 = 1 << 31;
+
+/// Returns `height` with the use mark. An unknown or adopted height becomes one that no ledger reaches.
+pub(crate) fn add_use_mark(height: Option<u32>) -> Option<u32> {
+    Some(USE_MARK_BIT | height.unwrap_or(u32::MAX).min(USE_MARK_BIT - 2))
+}
+
+/// Returns a recorded `height` without the use mark, and whether it had that mark.
+pub fn split_use_mark(height: Option<u32>) -> (Option<u32>, bool) {
+    match height {
+        Some(value) if (USE_MARK_BIT..ADOPTED_RECORD_HEIGHT).contains(&value) => {
+            (Some(value - USE_MARK_BIT), true)
+        }
+        _ => (height, false),
+    }
+}
+
 /// The `min_expiry` of an [isolated refusal](ReceiptHeader::is_isolated_refusal). No accepted HTLC has it.
 pub const ISOLATED_REFUSAL_EXPIRY: u32 = 0;
 
 /// Recorded preimages, each with the ledger's height at its first record, if that is known.
+/// The heights that a voter stores and reports can have the [use mark](split_use_mark).
 pub type PreimageHeights = BTreeMap<HtlcPreimage, Option<u32>>;
 
 /// The parts of a received payment.

@@ -13,7 +13,6 @@ from node_harness import run_scenario
 from peer import PEER
 from receipt_harness import interrupt_release, kill_watchtowers, mine_to_height
 
-EXPECTED_FAILURE = "expected fail for the 10,000 sat part, got fulfill"
 EXPIRY_BLOCKS = 24
 
 

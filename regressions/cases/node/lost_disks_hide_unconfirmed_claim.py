@@ -24,7 +24,6 @@ from receipt_harness import (
     mine_until_revealed,
 )
 
-EXPECTED_FAILURE = "expected a claim of the 490,000 sat part, got none"
 EXPIRY_BLOCKS, CLOSE_MARGIN_BLOCKS = 24, 13
 
 

@@ -525,10 +525,103 @@ async fn part_is_listed_as_expiring_only_if_no_reader_can_disclose() {
         confirm_close(&cluster, client, receipt.sources[0].slot);
         mine_until(&cluster, 99).await;
         assert_eq!(client.list_expiring_parts(&receipt).len(), expiring_count);
+        assert_eq!(client.read_disclosure(&receipt).await, Ok(disclosure));
         mine_until(&cluster, 100).await;
         confirm_close(&cluster, client, second.slot);
         assert_eq!(client.read_disclosure(&receipt).await, Ok(disclosure));
     }
+}
+
+/// Closes the first part's channel in time, and mines up to the expiry. With `is_used`, a watchtower
+/// that reaches only voters 0 to 4 gets the preimage first.
+async fn start_with_expired_receipt(is_used: bool) -> (TestCluster, Client, Receipt) {
+    let (cluster, second, receipt) = start_with_recorded_receipt(&[0, 1, 2]).await;
+    mine_until(&cluster, 98).await;
+    confirm_close(&cluster, &second.client, receipt.sources[0].slot);
+    if is_used {
+        let watchtower = cluster.start_watchtower().await;
+        watchtower.list_records().await.unwrap();
+        (5..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+        assert_eq!(watchtower.list_preimages_from(5).await.unwrap().len(), 2);
+        sleep(Duration::from_secs(60)).await;
+        (5..7).for_each(|voter| cluster.lock_host(voter).drops_requests = false);
+    }
+    mine_until(&cluster, 100).await;
+    (cluster, second.client, receipt)
+}
+
+#[tokio::test(start_paused = true)]
+async fn unused_preimage_is_withheld_after_an_expiry_despite_a_timely_close() {
+    let (cluster, client, receipt) = start_with_expired_receipt(false).await;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    assert_eq!(client.read_disclosure(&receipt).await, Ok(Some(false)));
+    // A mark that was delayed until now does not change that verdict.
+    let request = Request::MarkPreimages {
+        slot: receipt.sources[0].slot,
+        sequence: 0,
+        preimages: vec![RECORD],
+        expiry_height: HEIGHT + 100,
+    };
+    assert_ne!(cluster.call_voter(0, request), Response::Recorded);
+    assert_eq!(count_released_slots(&cluster).await, 0);
+}
+
+/// The claims of an earlier recovery have no use mark, so the close decides.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the recovery lists an unused preimage after an expiry")]
+async fn recovery_withholds_an_unused_preimage_after_an_expiry_despite_a_timely_close() {
+    let (_cluster, client, _) = start_with_expired_receipt(false).await;
+    let listing = client.list_recovery_preimages(3).await.unwrap();
+    assert!(
+        listing.heights.is_empty(),
+        "the recovery lists an unused preimage after an expiry"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn use_mark_is_found_although_two_voters_hide_it_and_two_are_down() {
+    let (cluster, client, receipt) = start_with_expired_receipt(true).await;
+    for voter in [0, 1] {
+        cluster.set_hook(voter, |request, response| match request {
+            Request::GetPreimages(slots) => {
+                let report = PreimageReport {
+                    preimages: [(RECORD, Some(HEIGHT))].into(),
+                    receipt_expiries: [(0, HEIGHT + 100)].into(),
+                    height: Some(HEIGHT + 100),
+                };
+                Some(Response::Preimages(vec![report; slots.len()]))
+            }
+            _ => Some(response),
+        });
+    }
+    (2..4).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    assert_eq!(client.read_disclosure(&receipt).await, Ok(Some(true)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn use_mark_survives_restarts_and_rolling_wipes() {
+    for keeps_disk in [true, false] {
+        let (cluster, client, _) = start_with_expired_receipt(true).await;
+        restart_voters(&cluster, &client, keeps_disk).await;
+        assert_eq!(count_released_slots(&cluster).await, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn use_mark_of_one_part_on_one_voter_covers_all_parts() {
+    let (cluster, _client, receipt) = start_with_expired_receipt(false).await;
+    let request = Request::MarkPreimages {
+        slot: receipt.sources[0].slot,
+        sequence: 0,
+        preimages: vec![RECORD],
+        expiry_height: u32::MAX,
+    };
+    assert_eq!(cluster.call_voter(6, request), Response::Recorded);
+    assert_eq!(count_released_slots(&cluster).await, 2);
+    cluster.lock_host(6).drops_requests = true;
+    let watchtower = cluster.start_watchtower().await;
+    watchtower.list_records().await.unwrap();
+    assert_eq!(watchtower.list_preimages_from(5).await.unwrap().len(), 2);
 }
 
 /// The unfinished search may find a claim of either part.

@@ -10,10 +10,11 @@ use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::Voter;
 use super::records::{RecordKey, Records};
+use crate::receipt::{add_use_mark, split_use_mark};
 use crate::{
     ADOPTED_RECORD_HEIGHT, CertifiedState, Channel, HtlcPreimage, InvalidRequest,
     MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageHeights, PreimageReport,
-    ReceiptStage, Refusal, Response, Slot, SlotReport,
+    ReceiptStage, Refusal, Response, Rule, Slot, SlotReport,
 };
 
 impl Channel {
@@ -48,6 +49,24 @@ impl Voter {
         Ok(Response::Recorded)
     }
 
+    /// Like [`Self::record_preimages`], with the use mark. It adds none from `expiry_height` on, so
+    /// that a report at that height without a mark is final.
+    pub(super) fn mark_preimages(
+        &self,
+        slot: Slot,
+        sequence: u64,
+        preimages: &[HtlcPreimage],
+        height: Option<u32>,
+        expiry_height: u32,
+    ) -> Result<Response, Refusal> {
+        Rule::ExpiryMargin.require_at_least(
+            "blocks until expiry",
+            expiry_height.saturating_sub(height.unwrap_or(0)),
+            1,
+        )?;
+        self.record_preimages(slot, sequence, preimages, add_use_mark(height))
+    }
+
     pub(super) fn list_preimages(
         &self,
         slots: &[Slot],
@@ -71,7 +90,7 @@ impl Voter {
 
 impl Records {
     /// Stores those of `preimages` that settle an incoming HTLC in the state of `slot`, and drops
-    /// the stored ones that no longer do. A stored height only decreases.
+    /// the stored ones that no longer do. A stored height only decreases, and keeps its use mark.
     fn insert_preimages(
         &mut self,
         slot: Slot,
@@ -87,7 +106,15 @@ impl Records {
                 added.push(item);
                 height
             });
-            *stored_height = height.or(*stored_height).min(*stored_height);
+            let (new_height, is_marked) = split_use_mark(height);
+            let (old_height, was_marked) = split_use_mark(*stored_height);
+            *stored_height = new_height.or(old_height).min(old_height);
+            if is_marked || was_marked {
+                *stored_height = add_use_mark(*stored_height);
+            }
+            if is_marked && !was_marked {
+                added.push(item);
+            }
         }
         if (self.preimages.get(&slot)).map_or(!selected.is_empty(), |stored| *stored != selected) {
             self.preimages.insert(slot, selected);
@@ -128,12 +155,15 @@ impl Records {
     }
 
     /// Gives the preimages of the released receipts in `slot` [`ADOPTED_RECORD_HEIGHT`], because the
-    /// reported heights would turn a minority's record into K timely ones.
+    /// reported heights would turn a minority's record into K timely ones. A use mark remains.
     fn mark_adopted_preimages(&mut self, slot: Slot) {
         for (item, height) in self.preimages.get_mut(&slot).into_iter().flatten() {
             let receipt = (item.htlc_id).and_then(|id| self.receipts.get(&slot)?.get(&id));
             if receipt.is_some_and(|receipt| receipt.header.stage == ReceiptStage::Released) {
-                *height = Some(ADOPTED_RECORD_HEIGHT);
+                *height = match split_use_mark(*height) {
+                    (_, true) => add_use_mark(None),
+                    (_, false) => Some(ADOPTED_RECORD_HEIGHT),
+                };
                 self.dirty_keys.insert(RecordKey::Preimages(slot));
             }
         }

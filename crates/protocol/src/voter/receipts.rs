@@ -7,6 +7,7 @@ use super::Voter;
 use super::preimages::check_count;
 use super::records::{RecordKey, Records};
 use crate::memory_budget::admits_receipts_above_budget;
+use crate::receipt::{add_use_mark, split_use_mark};
 use crate::{
     EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, ReceiptStage, Refusal,
     Response, Slot, ValidationContext,
@@ -93,7 +94,7 @@ impl Records {
         }
     }
 
-    /// Records the preimage of `item`, which is new in `slot`, for every source of its receipt.
+    /// Records the preimage of `item`, which is new or newly marked in `slot`, for every source of its receipt.
     pub(super) fn propagate_preimage(
         &mut self,
         slot: Slot,
@@ -109,9 +110,12 @@ impl Records {
             if (self.find_receipt(source.slot, source.htlc_id))
                 .is_some_and(|stored| stored.header.payment_hash == receipt.header.payment_hash)
             {
-                (self.preimages.entry(source.slot).or_default())
+                let stored_height = (self.preimages.entry(source.slot).or_default())
                     .entry(HtlcPreimage { htlc_id, ..item })
                     .or_insert(height);
+                if let (_, true) = split_use_mark(height) {
+                    *stored_height = add_use_mark(split_use_mark(*stored_height).0);
+                }
                 self.dirty_keys.insert(RecordKey::Preimages(source.slot));
             }
         }

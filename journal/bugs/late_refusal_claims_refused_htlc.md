@@ -8,6 +8,6 @@
 
 **Fix.** Every payment leaves the set then. A refusal also ends no accepted parts while one of them has its preimage, as during the record or after a restart.
 
-**Limit,** by reading. A restart restores a paid part that is still live as accepted. A later attempt's parts that pass then join it, and are claimed despite a refusal.
+**Regression.** [A paid part that is accepted again](paid_part_disables_later_refusal.md) protected a later attempt too.
 
 **Test.** `gateway/late_refusal_claims_refused_htlc`.

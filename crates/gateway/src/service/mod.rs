@@ -65,6 +65,9 @@ pub(crate) struct Service {
     /// The parts whose refusal has ended no payment, so that they can still pass. It is locked after
     /// `undecided_parts`.
     isolated_refusals: Mutex<payment_parts::AcceptedParts>,
+    /// The accepted parts that have passed while another one with their hash had its preimage. It is
+    /// locked after `isolated_refusals`.
+    late_parts: Mutex<payment_parts::AcceptedParts>,
 }
 
 impl Service {
@@ -86,6 +89,7 @@ impl Service {
             refused_parts: Mutex::default(),
             undecided_parts: Mutex::default(),
             isolated_refusals: Mutex::default(),
+            late_parts: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };

@@ -128,8 +128,17 @@ impl Service {
         self.undecided_parts.lock().remove(&source);
         self.isolated_refusals.lock().remove(&source);
         parts.retain(|&part, _| self.find_unfailed_htlc(part).is_some());
-        parts
-            .extend((self.find_unfailed_htlc(source)).map(|live| (source, live.htlc.payment_hash)));
+        let Some(live) = self.find_unfailed_htlc(source) else {
+            return Ok(());
+        };
+        let (payment_hash, mut late) = (live.htlc.payment_hash, self.late_parts.lock());
+        late.retain(|part, _| parts.contains_key(part));
+        if parts.insert(source, payment_hash).is_none()
+            && !self.has_preimage(source)
+            && self.has_paid_part(&parts, payment_hash)
+        {
+            late.insert(source, payment_hash);
+        }
         Ok(())
     }
 
@@ -150,11 +159,16 @@ impl Service {
             undecided.remove(&source);
             let mut ended = Vec::new();
             if !refused.contains_key(&source) && !isolated.contains_key(&source) {
-                // A refusal cannot end a payment whose preimage has left.
-                let is_paid = (accepted.iter())
-                    .any(|(&part, hash)| *hash == payment_hash && self.has_preimage(part));
-                if !is_paid {
+                // A refusal cannot end a payment whose preimage has left, but the parts that have
+                // passed since are a later one.
+                let mut late = self.late_parts.lock();
+                late.retain(|part, _| accepted.contains_key(part));
+                if !self.has_paid_part(&accepted, payment_hash) {
                     ended.extend(accepted.extract_if(.., |_, hash| *hash == payment_hash));
+                } else if !self.has_paid_part(&late, payment_hash) {
+                    ended.extend(accepted.extract_if(.., |part, hash| {
+                        *hash == payment_hash && late.contains_key(part)
+                    }));
                 }
                 ended.extend(undecided.extract_if(.., |_, hash| *hash == payment_hash));
             }
@@ -253,6 +267,11 @@ impl Service {
             preimage,
             sources: Vec::from_iter(sources),
         })
+    }
+
+    /// Tells whether one of `parts` with `payment_hash` [has its preimage](Self::has_preimage).
+    fn has_paid_part(&self, parts: &AcceptedParts, payment_hash: [u8; 32]) -> bool {
+        (parts.iter()).any(|(&part, hash)| *hash == payment_hash && self.has_preimage(part))
     }
 
     /// Tells whether `source` is fulfilled, or the resolver has its preimage.

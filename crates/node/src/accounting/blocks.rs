@@ -282,7 +282,9 @@ impl Scanner {
                 if self.track_output(outpoint, Owner::Account(account), amount_msat) {
                     *changes_msat.entry(account).or_default() += amount_msat;
                 }
-            } else if let Some(owner) = next_owner {
+            } else if let Some(owner) = next_owner
+                && (closed.is_some() || is_second_stage_output(transaction, vout))
+            {
                 self.track_output(outpoint, owner, amount_msat);
             } else if let Some(state) = self.find_channel(outpoint)
                 && let Some(channel) = &state.channel
@@ -406,6 +408,12 @@ fn is_htlc_transaction(spend: &Transaction) -> bool {
     spend.input.iter().any(has_two_signatures)
 }
 
+/// Tells whether output `vout` of an HTLC transaction belongs to the channel. The counterparty's signature
+/// covers the output at its input's index, and any other output is the sender's change.
+fn is_second_stage_output(transaction: &Transaction, vout: u32) -> bool {
+    (transaction.input.get(vout as usize)).is_some_and(has_two_signatures)
+}
+
 fn has_two_signatures(input: &TxIn) -> bool {
     // The script and the control block follow the signatures.
     input.witness.len() >= 4
@@ -471,7 +479,9 @@ fn list_unspent_close_outputs(
                     if is_htlc_transaction(&spend.transaction) {
                         transactions.insert(spend.transaction.compute_txid(), spend.transaction);
                     }
-                } else {
+                } else if owner.get_second_stage().is_some()
+                    || is_second_stage_output(&transaction, vout)
+                {
                     outputs.push((outpoint, Output { owner, amount_msat }));
                 }
             }

@@ -10,6 +10,7 @@
 
 **Cost.** One more write for such an HTLC that is still live after half a second. A one-part fulfillment that is signed at once costs nothing.
 
-**Limit,** by reading. The attempts are half a second apart, or ten for a fulfilled part. The gateway can sign a claim and die between the links' return and the next one.
+**Second fix.** The attempts are half a second apart, or ten for a fulfilled part, so the gateway could sign a claim and die before the next one.
+The client now sends every unfinished record of a preimage ahead of the requests that sign its claim, and does not wait for the responses.
 
-**Test.** `gateway/gateway_claim_loses_sibling_part`.
+**Tests.** `gateway/gateway_claim_loses_sibling_part`, and the client's `claim_is_signed_only_after_the_preimage_of_its_sibling_was_sent`.

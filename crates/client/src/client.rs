@@ -1,12 +1,13 @@
 //! The client handle, its shared state and its tasks.
 
+use std::collections::BTreeSet;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use futures::future::join;
 use lnquorum_crypto::{DeviceSet, VoterSet};
-use lnquorum_protocol::{Cluster, Settings, ValidationContext};
+use lnquorum_protocol::{Cluster, HtlcPreimage, Settings, Slot, ValidationContext};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -61,6 +62,8 @@ pub(crate) struct Shared {
     pub point_fetcher: PointFetcher,
     pub allowances: Allowances,
     pub recent_table_steps: Mutex<RecentTableSteps>,
+    /// The preimages for which [`Client::record_preimage_if_unsettled`] has not finished.
+    pub unrecorded_preimages: Mutex<BTreeSet<(Slot, HtlcPreimage)>>,
     /// The earliest start of the next collection of reports, after one that saturated the links.
     pub next_collection_at: Mutex<Option<Instant>>,
     pub watchtowers: Watchtowers,
@@ -119,6 +122,7 @@ impl Client {
                 point_fetcher: PointFetcher::default(),
                 allowances: Allowances::default(),
                 recent_table_steps: Mutex::default(),
+                unrecorded_preimages: Mutex::default(),
                 next_collection_at: Mutex::default(),
                 watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),

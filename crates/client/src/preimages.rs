@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use lnquorum_channel::Side;
+use lnquorum_channel::{Claim, Side};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{
     Channel, HtlcPreimage, Limits, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing,
     PreimageHeights, Receipt, Refusal, Request, Response, Rule, Slot, SlotState, Source,
@@ -188,6 +189,8 @@ impl Client {
             htlc_id: Some(source.htlc_id),
             preimage,
         };
+        let key = (source.slot, preimage);
+        self.shared.unrecorded_preimages.lock().insert(key);
         self.spawn(async move |client| {
             let is_finished = || {
                 let state = client.get_state(source.slot);
@@ -200,14 +203,46 @@ impl Client {
                     sleep(REMOVAL_TIMEOUT).await;
                 }
                 if is_finished() {
-                    return;
+                    break;
                 }
                 let result = client.record_preimages(source.slot, &[preimage]).await;
                 if !result.is_err_and(|error| error.is_retryable()) {
-                    return;
+                    break;
                 }
             }
+            client.shared.unrecorded_preimages.lock().remove(&key);
         });
+    }
+
+    /// Starts the records that [`Self::record_preimage_if_unsettled`] has not finished, for the preimages that
+    /// `inputs` reveal. A device that signs their claim has then got them, for all parts of a payment.
+    pub(crate) fn send_unrecorded_preimages(&self, inputs: &[ClaimInput]) {
+        let revealed = BTreeSet::from_iter(inputs.iter().filter_map(|input| match input.claim {
+            Claim::HtlcSuccess { preimage, .. } | Claim::RemoteHtlcPreimage { preimage } => {
+                Some(preimage)
+            }
+            _ => None,
+        }));
+        let mut unrecorded = self.shared.unrecorded_preimages.lock().clone();
+        unrecorded.retain(|(_, item)| revealed.contains(&item.preimage));
+        for (slot, item) in unrecorded {
+            let Some(state) = self.get_state(slot) else {
+                continue;
+            };
+            let request = Request::RecordPreimages {
+                slot,
+                sequence: state.sequence,
+                preimages: vec![item],
+            };
+            // The requests are queued before those of the signature, which does not wait for the responses.
+            let mut exchange = Exchange::start(self, self.list_voters(), request);
+            let (deadline, voter_count) = (self.compute_deadline(), self.list_voters().len());
+            self.spawn(async move |_| {
+                for _ in 0..voter_count {
+                    exchange.receive(deadline).await;
+                }
+            });
+        }
     }
 
     /// Tells whether the incoming HTLC `source` is live, and neither it nor its forward is fulfilled.

@@ -6,8 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join;
-use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_channel::{Claim, Side, compute_payment_hash};
 use lnquorum_client::{Client, ClientError, PartDecision, ReceiptStatus};
+use lnquorum_protocol::spend::{
+    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest,
+};
 use lnquorum_protocol::{
     HtlcPreimage, Missing, PreimageReport, Receipt, ReceiptStage, RecordKey, Refusal, Request,
     Response, Source, Update, VoterIndex,
@@ -141,6 +144,36 @@ async fn preimage_of_a_fulfillment_that_the_peer_ignores_is_recorded() {
     channel.sign_remote(vec![fulfillment]).await.unwrap();
     sleep(Duration::from_secs(12)).await;
     assert_eq!(read_as_watchtower(&cluster, 5).await, [RECORD].into());
+}
+
+/// The process ends right after the signature, before the timeout of its first attempt to record.
+#[tokio::test(start_paused = true)]
+async fn claim_is_signed_only_after_the_preimage_of_its_sibling_was_sent() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    let (slot, preimage) = (receipt.sources[0].slot, PREIMAGE);
+    for &source in &receipt.sources {
+        client.record_preimage_if_unsettled(source, preimage);
+    }
+    let state = client.get_state(slot).unwrap();
+    let claims = ChannelClaims {
+        slot,
+        key: CommitmentKey::Point(state.get_channel().unwrap().remote_points[0]),
+        inputs: vec![ClaimInput {
+            outpoint: bitcoin::OutPoint::null(),
+            value_sat: 2_000,
+            claim: Claim::RemoteHtlcPreimage { preimage },
+        }],
+        extra_change_sat: Vec::new(),
+    };
+    let request = SpendRequest {
+        purpose: Purpose::Claims(Box::new(claims)),
+        wallet_inputs: Vec::new(),
+        fee_sat: 150,
+        account: Account::Wallet,
+    };
+    client.sign_spend(request).await.unwrap();
+    client.shut_down().await;
+    assert_eq!(count_released_slots(&cluster).await, 2);
 }
 
 #[tokio::test(start_paused = true)]

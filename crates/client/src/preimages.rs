@@ -50,6 +50,8 @@ pub struct PreimageListing {
     pub withheld_receipts: Vec<Receipt>,
     /// Those of `withheld_receipts` that another process may be claiming, because their records may be complete.
     pub undetermined_receipts: Vec<Receipt>,
+    /// Those of `withheld_receipts` that have the use mark.
+    pub marked_receipts: BTreeSet<Receipt>,
 }
 
 impl PreimageListing {
@@ -324,6 +326,7 @@ impl Client {
             listing.heights.extend(chunk.heights);
             listing.withheld_receipts.extend(chunk.withheld_receipts);
             (listing.undetermined_receipts).extend(chunk.undetermined_receipts);
+            listing.marked_receipts.extend(chunk.marked_receipts);
         }
         Ok(listing)
     }
@@ -413,6 +416,10 @@ impl Client {
         let mut listing = PreimageListing::default();
         for (receipt, is_undetermined) in try_join_all(applications).await?.concat() {
             (listing.undetermined_receipts).extend(is_undetermined.then(|| receipt.clone()));
+            let is_marked = states.iter().zip(&tallies).any(|(state, tally)| {
+                (receipt.list_preimages(state.slot).iter()).any(|item| tally.count_marks(item) > 0)
+            });
+            (listing.marked_receipts).extend(is_marked.then(|| receipt.clone()));
             listing.withheld_receipts.push(receipt);
         }
         for ((state, tally), heights) in states.iter().zip(&tallies).zip(heights) {

@@ -691,6 +691,12 @@ impl Client {
         Ok(withheld)
     }
 
+    /// Tells whether every source of `receipt` is live in `ledger`, or was at the first close of their channels.
+    pub fn is_receipt_live(&self, receipt: &Receipt, ledger: &dyn LedgerView) -> bool {
+        (ledger.get_height())
+            .is_some_and(|height| self.get_part_status(receipt, height, ledger) == PartStatus::Live)
+    }
+
     /// Returns the worst status of the sources of `receipt` at `height`, or at an earlier close of
     /// their channels. A finished one has failed, unless the receipt is marked as disclosed.
     fn get_part_status(

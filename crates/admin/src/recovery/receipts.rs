@@ -20,6 +20,8 @@ pub(super) struct IncompleteReceipts {
     released: Vec<Receipt>,
     /// The preimages with a complete record in some channel, which the resolver keeps.
     recorded_preimages: BTreeSet<[u8; 32]>,
+    /// Those that have the use mark.
+    marked: BTreeSet<Receipt>,
 }
 
 impl From<PreimageListing> for IncompleteReceipts {
@@ -29,6 +31,7 @@ impl From<PreimageListing> for IncompleteReceipts {
             recorded_preimages: recorded.map(|item| item.preimage).collect(),
             withheld: listing.withheld_receipts,
             released: Vec::new(),
+            marked: listing.marked_receipts,
         }
     }
 }
@@ -42,8 +45,15 @@ impl Recovery {
             withheld,
             released,
             recorded_preimages,
+            marked,
         } = receipts;
-        for receipt in withheld.extract_if(.., |receipt| self.may_claim_receipt(receipt, height)) {
+        // The ledger view can find a timely close after the listing. A claim may have followed that close.
+        let may_claim = |receipt: &Receipt| {
+            self.may_claim_receipt(receipt, height)
+                || (marked.contains(receipt)
+                    && self.client.is_receipt_live(receipt, &self.follower))
+        };
+        for receipt in withheld.extract_if(.., |receipt| may_claim(receipt)) {
             for source in &receipt.sources {
                 onchain.add_preimage(source.slot, Some(source.htlc_id), receipt.preimage);
             }
@@ -51,8 +61,7 @@ impl Recovery {
                 released.push(receipt);
             }
         }
-        let is_late =
-            |receipt: &mut Receipt| height.is_some() && !self.may_claim_receipt(receipt, height);
+        let is_late = |receipt: &mut Receipt| height.is_some() && !may_claim(receipt);
         for receipt in released.extract_if(.., is_late) {
             onchain.remove_preimage(&receipt);
             withheld.push(receipt);

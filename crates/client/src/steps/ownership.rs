@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lnquorum_channel::Side;
 use lnquorum_protocol::{Operation, Phase, Slot};
 
 use crate::client::flatten_task_result;
@@ -50,20 +51,27 @@ impl Client {
         }
     }
 
-    /// Calls [`Self::take_ownership`] in the background for each open channel of
-    /// [`Self::take_warmed_slots`]. The caller must then make that call before it reads a slot's state.
+    /// Calls [`Self::spawn_ownership_step`] for each of [`Self::take_warmed_slots`].
+    /// The caller must then call [`Self::take_ownership`] before it reads a slot's state.
     pub fn spawn_ownership_steps(&self) {
         self.spawn(async |client| {
             loop {
                 for slot in client.take_warmed_slots().await {
-                    client.spawn(|client| client.retry_ownership_step(slot));
+                    client.spawn_ownership_step(slot);
                 }
             }
         });
     }
 
+    /// Calls [`Self::take_ownership`] in the background, if the channel of `slot` is open or has an
+    /// unrouted incoming HTLC. A pending step may route that HTLC, and a watchtower would close the
+    /// outgoing channel at the route's expiry, also after the close of the incoming one.
+    pub fn spawn_ownership_step(&self, slot: Slot) {
+        self.spawn(move |client| client.retry_ownership_step(slot));
+    }
+
     async fn retry_ownership_step(self, slot: Slot) {
-        while self.has_open_channel(slot)
+        while self.needs_ownership_step(slot)
             && let Err(error) = self.take_ownership(slot).await
             && error.is_retryable()
             && !self.is_fenced()
@@ -72,11 +80,17 @@ impl Client {
         }
     }
 
-    fn has_open_channel(&self, slot: Slot) -> bool {
+    fn needs_ownership_step(&self, slot: Slot) -> bool {
         let (state, ledger) = (self.get_state(slot), &self.shared.options.ledger);
         (state.as_ref().and_then(|state| state.channel.as_ref())).is_some_and(|channel| {
-            channel.phase == Phase::Ready
-                && !ledger.is_known_spent(&channel.parameters().funding_outpoint)
+            let has_unrouted_htlc = channel.htlcs.iter().any(|live| {
+                live.htlc.offerer == Side::Remote
+                    && live.removal.is_none()
+                    && live.get_route().is_none()
+            });
+            has_unrouted_htlc
+                || (channel.phase == Phase::Ready
+                    && !ledger.is_known_spent(&channel.parameters().funding_outpoint))
         })
     }
 }

@@ -38,6 +38,11 @@ impl ChannelTask {
         }
         self.report_stored_outcomes();
         self.mark_rebuilt();
+        // With an unspent funding output, the step would compete with the votes for our own close.
+        let outpoint = self.get_channel().parameters().funding_outpoint;
+        if can_step && self.node.follower.is_known_spent(&outpoint) {
+            client.spawn_ownership_step(slot);
+        }
         let mut unanswered_connection = None;
         loop {
             drop(self.node.update_gate.enter().await);

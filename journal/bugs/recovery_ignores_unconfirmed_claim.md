@@ -8,6 +8,6 @@
 
 **Fix.** Those checks judge a receipt with the use mark at the height of the close, as a watchtower does.
 
-**Limit,** by reading. A recovery's own claim leaves no mark, so the same can happen after an unconfirmed claim of an earlier recovery, if no other process had used the preimage.
+A recovery's own claim [leaves the mark too](recovery_forgets_evicted_claim.md).
 
 **Test.** `node/recovery_ignores_unconfirmed_claim`.

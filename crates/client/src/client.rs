@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub recent_table_steps: Mutex<RecentTableSteps>,
     /// The preimages for which [`Client::record_preimage_if_unsettled`] has not finished.
     pub unrecorded_preimages: Mutex<BTreeSet<(Slot, HtlcPreimage)>>,
+    /// The preimages of [`Client::mark_recovery_claim`].
+    pub claimed_preimages: Mutex<BTreeSet<[u8; 32]>>,
     /// The earliest start of the next collection of reports, after one that saturated the links.
     pub next_collection_at: Mutex<Option<Instant>>,
     pub watchtowers: Watchtowers,
@@ -123,6 +125,7 @@ impl Client {
                 allowances: Allowances::default(),
                 recent_table_steps: Mutex::default(),
                 unrecorded_preimages: Mutex::default(),
+                claimed_preimages: Mutex::default(),
                 next_collection_at: Mutex::default(),
                 watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),

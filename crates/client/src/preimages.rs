@@ -54,6 +54,16 @@ pub struct PreimageListing {
     pub marked_receipts: BTreeSet<Receipt>,
 }
 
+/// Returns the preimages that a claim of `inputs` reveals.
+pub(crate) fn list_revealed_preimages(inputs: &[ClaimInput]) -> BTreeSet<[u8; 32]> {
+    BTreeSet::from_iter(inputs.iter().filter_map(|input| match input.claim {
+        Claim::HtlcSuccess { preimage, .. } | Claim::RemoteHtlcPreimage { preimage } => {
+            Some(preimage)
+        }
+        _ => None,
+    }))
+}
+
 impl PreimageListing {
     /// Returns the usable preimages.
     pub fn list_preimages(&self) -> RecordedPreimages {
@@ -219,12 +229,7 @@ impl Client {
     /// Starts the records that [`Self::record_preimage_if_unsettled`] has not finished, for the preimages that
     /// `inputs` reveal. A device that signs their claim has then got them, for all parts of a payment.
     pub(crate) fn send_unrecorded_preimages(&self, inputs: &[ClaimInput]) {
-        let revealed = BTreeSet::from_iter(inputs.iter().filter_map(|input| match input.claim {
-            Claim::HtlcSuccess { preimage, .. } | Claim::RemoteHtlcPreimage { preimage } => {
-                Some(preimage)
-            }
-            _ => None,
-        }));
+        let revealed = list_revealed_preimages(inputs);
         let mut unrecorded = self.shared.unrecorded_preimages.lock().clone();
         unrecorded.retain(|(_, item)| revealed.contains(&item.preimage));
         for (slot, item) in unrecorded {

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{
     EncryptedReceipt, HtlcPreimage, ISOLATED_REFUSAL_EXPIRY, MAX_RECEIPT_SOURCE_COUNT,
     MIN_CLAIM_BLOCKS, Operation, PreimageHeights, Receipt, ReceiptDeadlines, ReceiptHeader,
@@ -23,7 +24,7 @@ use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::QuorumRead;
 use crate::preimage_tally::PreimageTally;
-use crate::preimages::{MAX_CONCURRENT_READ_COUNT, has_incoming_htlcs};
+use crate::preimages::{MAX_CONCURRENT_READ_COUNT, has_incoming_htlcs, list_revealed_preimages};
 use crate::receipt_verdict::{PartStatus, ReceiptEvidence, ReceiptVerdict, RecordStatus};
 
 /// Whether the preimage of a receipt may be disclosed for the first time.
@@ -275,7 +276,43 @@ impl Client {
     /// Stores on a close quorum that this process is about to use the preimage of `receipt`, whose record
     /// is complete. A voter refuses from `expiry_height` on.
     async fn write_use_mark(&self, receipt: &Receipt, expiry_height: u32) -> Result<()> {
-        let voter_count = self.cluster().quorums().close;
+        (self.write_use_mark_on_voters(receipt, expiry_height, self.cluster().quorums().close))
+            .await
+    }
+
+    /// Stores on the K devices of a recovery the use mark of each released receipt in `slot` whose preimage
+    /// the signed claim of `inputs` reveals. Call it before the broadcast: an evicted claim leaves no evidence.
+    pub async fn mark_recovery_claim(&self, slot: Slot, inputs: &[ClaimInput]) -> Result<()> {
+        let (preimages, device_count) = (list_revealed_preimages(inputs), self.get_signer_count());
+        if preimages.is_empty() {
+            return Ok(());
+        }
+        self.shared.claimed_preimages.lock().extend(&preimages);
+        let by_hash = BTreeMap::from_iter(
+            (preimages.into_iter()).map(|preimage| (compute_payment_hash(&preimage), preimage)),
+        );
+        let reports = self.read_encrypted_receipts(slot, device_count).await?;
+        let released =
+            (reports.reporters.into_keys()).filter(|header| header.stage == ReceiptStage::Released);
+        let receipts = BTreeSet::from_iter(released.filter_map(|header| {
+            let (preimage, sources) = (*by_hash.get(&header.payment_hash)?, header.sources);
+            Some(Receipt { preimage, sources })
+        }));
+        let write = |receipt| self.write_use_mark_on_voters(receipt, u32::MAX, device_count);
+        try_join_all(receipts.iter().map(write)).await.map(drop)
+    }
+
+    /// Tells whether this process has called [`Self::mark_recovery_claim`] for a claim with `preimage`.
+    pub fn has_recovery_claim(&self, preimage: &[u8; 32]) -> bool {
+        self.shared.claimed_preimages.lock().contains(preimage)
+    }
+
+    async fn write_use_mark_on_voters(
+        &self,
+        receipt: &Receipt,
+        expiry_height: u32,
+        voter_count: usize,
+    ) -> Result<()> {
         let writes = self.list_live_slots(receipt).into_iter().map(async |slot| {
             let request = Request::MarkPreimages {
                 slot,

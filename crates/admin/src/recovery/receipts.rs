@@ -50,6 +50,7 @@ impl Recovery {
         // The ledger view can find a timely close after the listing. A claim may have followed that close.
         let may_claim = |receipt: &Receipt| {
             self.may_claim_receipt(receipt, height)
+                || self.client.has_recovery_claim(&receipt.preimage)
                 || (marked.contains(receipt)
                     && self.client.is_receipt_live(receipt, &self.follower))
         };

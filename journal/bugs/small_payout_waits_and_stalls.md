@@ -8,11 +8,11 @@ After a rise from 100 to 105 sat/vB, `sweep` waited without limit for a payout w
 **Cause.** `sweep` waited for every unconfirmed payout. To make that wait rarer, small outputs were paid only while no payout of large ones was unconfirmed.
 
 **Fix.** Both rules are deleted. All payouts are broadcast at once. `sweep` does not wait for one of small inputs to the current destination that no fee within the caps raises to the estimate.
-It ends with `Recovery is incomplete`, counts those inputs as remaining, and names the payout. The exit status is 0, as for small outputs without a payout.
+It ends with `Recovery is incomplete`, counts those inputs as remaining, and names the payout. The exit status is [3](sweep_reports_pending_payout_as_done.md).
 
 **Cost.** After such a rise, the operator repeats `sweep`. A rise before the first block can now leave the payout of small outputs unconfirmed, where it would not have been broadcast.
 
 **First attempt.** With `--drain-early`, the extra payout delayed that of the fee reserve, which then replaced an anchor spend that was broadcast meanwhile (6 of 6 runs).
-Each payout now omits the inputs that the mempool spends by then (0 of 3). That race has no test in CI: the option can also take the last fee input before the close does.
+Each payout now omits the inputs that the mempool spends by then (0 of 3). `operator/payout_replaces_concurrent_spend` tests that with a withdrawal.
 
 **Tests.** The cases `operator/small_payout_misses_low_feerate`, `operator/deposits_postpone_small_payout` and `operator/sweep_waits_for_irreplaceable_payout`.

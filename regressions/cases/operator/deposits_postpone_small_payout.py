@@ -19,12 +19,6 @@ def check_payout(cluster, is_control):
     set_feerates(cluster, 10)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    # The close comes first, because `--drain-early` can leave no output for its fee.
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
-    require_true(wait_until(lambda: len(cluster.call_ledger("getrawmempool")) >= 2, 60), "no close with a child")
-    cluster.stop_process("sweep")
-    cluster.mine_blocks(1)
-    require_true(peers.is_funding_spent(channel), "the close did not confirm")
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --drain-early")
     require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool is empty")
     deposit = {"value": 1_000_000, "script_pubkey": decode_address(cluster.wallet_address)}

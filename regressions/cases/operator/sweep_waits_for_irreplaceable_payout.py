@@ -1,4 +1,4 @@
-"""`recover sweep` must end, and name a payout of small outputs that no fee within the caps can confirm.
+"""`recover sweep` must exit with 3, and name a payout of small outputs that no fee within the caps can confirm.
 
 The wallet has 100 outputs of 12,000 sat. After their payout, the feerate rises from 100 to 105 sat/vB, and the cap
 is 103 sat/vB. Once it has fallen, a second run must complete the recovery. With --control it stays.
@@ -15,8 +15,8 @@ def check_payout(cluster, is_control):
         set_feerates(cluster, 105)
         status, log = mine_until_exit(cluster, "sweep", 300), cluster.read_log("sweep")
         phrases = ("Recovery is incomplete", "received nothing", "1200000 sat remain", f"Payout {txid} ")
-        if status != 0 or not all(phrase in log for phrase in phrases):
-            return False, f"exit status 0 and {phrases}", f"{status=}: {cluster.read_last_line('sweep')}"
+        if status != 3 or not all(phrase in log for phrase in phrases):
+            return False, f"exit status 3 and {phrases}", f"{status=}: {cluster.read_last_line('sweep')}"
         set_feerates(cluster, 100)
         cluster.call_ledger("simevict", txid)
         cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")

@@ -27,8 +27,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct SweepOptions {
     /// The approved plan. Without one, only channels that peers close are swept, into the wallet.
     pub plan: Option<Approval>,
-    /// Whether to drain the wallet before every channel is resolved, which leaves nothing for the
-    /// fees of anchor spends and HTLC transactions.
+    /// Whether to drain the accounts before every channel is resolved. The payout still waits for the
+    /// planned closes, until `confirmation_depth` blocks have confirmed none. The fee reserve also
+    /// waits for the planned channels with HTLCs.
     pub drains_early: bool,
     /// The key slots to search; by default all that can have a channel without a certified record.
     pub slot_count: Option<Slot>,
@@ -149,6 +150,8 @@ impl Recovery {
         let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
         let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
         let mut first_drain_height = None;
+        // The number of planned channels that may be open, and the height of its last change.
+        let (mut last_unclosed_count, mut last_close_height) = (0, 0);
         let mut unrequested = commitments;
         let (mut account_outpoints, mut payout_errors) = (BTreeSet::new(), BTreeSet::new());
         let mut irreplaceable_txids = BTreeSet::new();
@@ -190,17 +193,29 @@ impl Recovery {
             let awaits_only_peers = is_unchanged
                 && progress.open_count == omitted_count
                 && progress.resolving_count + progress.searched_count == 0;
-            // The fee reserve stays for a later plan that names an omitted channel.
-            let accounts: &[Account] = match is_resolved || options.drains_early {
-                true => &Account::ALL,
-                false if awaits_only_peers => &[Account::Wallet],
-                false => &[],
+            let height = self.follower.get_height();
+            let depth = self.limits.get_limits().confirmation_depth;
+            let unclosed_count =
+                (progress.open_count + progress.searched_count).saturating_sub(omitted_count);
+            if let Some(height) = height.filter(|_| unclosed_count != last_unclosed_count) {
+                (last_unclosed_count, last_close_height) = (unclosed_count, height);
+            }
+            let drains_early = options.drains_early
+                && (unclosed_count == 0 || height >= Some(last_close_height + depth));
+            // The fee reserve stays for HTLC transactions, or for a later plan that names an omitted channel.
+            let accounts: &[Account] = if is_resolved
+                || drains_early && plan.is_some_and(|plan| !self.has_pending_htlcs(&onchain, plan))
+            {
+                &Account::ALL
+            } else if drains_early || awaits_only_peers {
+                &[Account::Wallet]
+            } else {
+                &[]
             };
             if let Some(plan) = plan
                 && !accounts.is_empty()
-                && let Some(height) = self.follower.get_height()
+                && let Some(height) = height
             {
-                let depth = self.limits.get_limits().confirmation_depth;
                 let start_height = *first_drain_height.get_or_insert(height);
                 let drain = self.drain_wallet(
                     &onchain,
@@ -368,6 +383,20 @@ impl Recovery {
                 && onchain.get_abandoned_stake_sat(state.slot).is_none()
         };
         self.iter_channels().filter(is_omitted).count()
+    }
+
+    /// Tells whether a channel that `plan` names has HTLCs, and outputs that are yet to be claimed.
+    fn has_pending_htlcs(&self, onchain: &OnChain, plan: &RecoveryPlan) -> bool {
+        self.iter_channels().any(|(state, channel)| {
+            !channel.htlcs.is_empty()
+                && (plan.commitments)
+                    .binary_search_by_key(&state.slot, |id| id.slot)
+                    .is_ok()
+                && self.get_funding_status(state.slot, channel) != FundingStatus::Unconfirmed
+                && onchain.get_abandoned_stake_sat(state.slot).is_none()
+                && (onchain.get_resolution(state.slot))
+                    .is_none_or(|status| status.pending_sat > 0 && !status.awaits_only_preimages)
+        })
     }
 
     /// Returns whether a payout of `accounts` has failed, or any wallet output has a spend that is not

@@ -48,7 +48,8 @@ enum Step {
         /// The approved plan.
         #[arg(long, value_name = "FILE")]
         plan: PathBuf,
-        /// Pay out the wallet at once, although unresolved channels may need it for fees.
+        /// Pay out after the closes, although unresolved channels may need the wallet for fees.
+        /// The fee reserve stays while a planned channel with HTLCs is unresolved.
         #[arg(long)]
         drain_early: bool,
     },
@@ -339,6 +340,10 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
         );
     }
     print_unfunded_count(&progress);
+    anyhow::ensure!(
+        progress.irreplaceable_txids.is_empty(),
+        ControlError::Pending("the recovery has an unconfirmed payout".into())
+    );
     Ok(())
 }
 

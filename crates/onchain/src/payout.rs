@@ -60,7 +60,8 @@ impl Wallet {
     ///
     /// A payout in the mempool is replaced if it pays another script, or less than the estimate. So is
     /// an underpaying transaction that pays one of `funding_scripts`, whose channel would only have to
-    /// be closed again. An underpaying withdrawal stays, and the payout of its change pays for it.
+    /// be closed again, and an underpaying split of the fee reserve. An underpaying withdrawal stays,
+    /// and the payout of its change pays for it.
     pub async fn drain(
         &self,
         destination: &Script,
@@ -166,8 +167,11 @@ impl DrainPass<'_> {
         }
         let is_funding = (original.output.iter())
             .any(|output| self.funding_scripts.contains(&output.script_pubkey));
-        if is_funding && self.send_payout(account, &inputs, target).await? {
-            tracing::info!(%txid, "a payout has replaced this underpaying funding");
+        let reserve_script = &self.wallet.get_coins(Account::FeeReserve).script;
+        let is_split = account == Account::FeeReserve
+            && (original.output.iter()).all(|output| output.script_pubkey == *reserve_script);
+        if (is_funding || is_split) && self.send_payout(account, &inputs, target).await? {
+            tracing::info!(%txid, "a payout has replaced this underpaying funding or split");
             return Ok(());
         }
         self.parents.insert(txid, entry);

@@ -3,6 +3,8 @@
 The feerate rises from 1 to 50 sat/vB after the split, and the watchtower is lost. With --control it confirms first.
 """
 
+import struct
+
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import Peers, decode_address, require_true, run_scenario, wait_until
 
@@ -21,6 +23,10 @@ def check_payout(cluster, is_control):
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     (split_txid,) = cluster.call_ledger("getrawmempool")
+    # The only input follows the version, the segwit marker and flag, and the input count.
+    input_hash, input_vout = struct.unpack_from(
+        "<32sI", bytes.fromhex(cluster.call_ledger("getrawtransaction", split_txid)), 7
+    )
     if is_control:
         cluster.mine_blocks(1)
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
@@ -29,11 +35,14 @@ def check_payout(cluster, is_control):
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
     status = mine_until_exit(cluster, "sweep", 600)
     spends = [cluster.call_ledger("simgetspend", f"{split_txid}:{vout}") for vout in range(OUTPUT_COUNT)]
+    input_spend = cluster.call_ledger("simgetspend", f"{input_hash[::-1].hex()}:{input_vout}")
+    if input_spend and input_spend["txid"] != split_txid:
+        spends = [input_spend]
     fee_sat = sum({spend["txid"]: spend["fee"] for spend in spends if spend}.values())
     reserve_sat = cluster.get_balance(cluster.reserve_address)
     return (
         (status, reserve_sat) == (0, 0) and all(spends) and fee_sat <= MAX_FEE_SAT,
-        f"exit status 0, an empty reserve, and fees of at most {MAX_FEE_SAT} sat for the split's outputs",
+        f"exit status 0, an empty reserve, and fees of at most {MAX_FEE_SAT} sat for the reserve's payout",
         f"{status=} after at most 600 blocks, {reserve_sat=}, {fee_sat=}",
     )
 

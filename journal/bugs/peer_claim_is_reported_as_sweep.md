@@ -8,6 +8,6 @@
 
 **Fix.** The scanner stores whose commitment it is. Only its owner spends with a contest delay or with both signatures, so the witness shows who made a claim. The peer's is a `deposit`.
 
-**Limit, by reading.** The owner is taken only from a balance output. Without one that the node can recognize, and for closes that an earlier release has scanned, such a claim is still a `sweep`.
+**Limit, by reading.** For closes that an earlier release has scanned, such a claim is still a `sweep`. [A later fix](peer_change_is_reported_as_sweep.md) covers commitments without a recognizable balance output.
 
 **Test.** `node/peer_claim_is_reported_as_sweep`.

@@ -1,9 +1,11 @@
 """A deposit from the change output of a peer's HTLC transaction must be a `deposit`, without a fee of ours.
 
+--anchors: the channel has keyed anchors.
 --control: the deposit's input is unrelated to the channel.
 """
 
 import struct
+import sys
 
 from checks import wait_until
 from node_actions import PUSH_MSAT, allow_payments, get_wallet_script
@@ -11,12 +13,15 @@ from node_harness import read_history
 from onchain_harness import open_channels, run_check
 from payment_harness import start_payment
 from peer import PEER
-from taproot import encode_output, hash_bytes
+from taproot import encode_output, hash_bytes, prefix_length
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle
 
 PREIMAGE = bytes([7]) * 32
 PEER_WALLET_SCRIPT, PEER_WALLET_WITNESS = b"\x00\x20" + hash_bytes(b"\x51"), b"\x01\x01\x51"
+# The fee input's witness starts with two elements of a signature's size, as that of a multisig wallet does.
+FEE_WITNESS_SCRIPT = b"\x75\x75\x75\x51"
+FEE_WITNESS = b"\x04" + b"".join(map(prefix_length, [bytes(64), bytes(64), b"", FEE_WITNESS_SCRIPT]))
 CHANGE_SAT, DEPOSIT_SAT = 900_000, 400_000
 
 
@@ -25,17 +30,19 @@ def add_fee_input(claim, outpoint):
     inputs = b"\x02" + claim[7:48] + struct.pack("<32sIBI", *outpoint, 0, 0)
     outputs = b"\x02" + claim[49:92] + encode_output((CHANGE_SAT, PEER_WALLET_SCRIPT))
     txid = hash_bytes(hash_bytes(claim[:4] + inputs + outputs + claim[-4:]))
-    return claim[:6] + inputs + outputs + claim[92:-4] + PEER_WALLET_WITNESS + claim[-4:], txid
+    return claim[:6] + inputs + outputs + claim[92:-4] + FEE_WITNESS + claim[-4:], txid
 
 
 def check_entry(cluster, is_control):
+    if "--anchors" in sys.argv:
+        cluster.use_anchors()
     cluster.start_node()
     allow_payments(cluster)
     [channel] = open_channels(cluster, [PUSH_MSAT])
     with start_payment(channel, PREIMAGE):
         channel.receive_update(UPDATE_ADD)
         process_until_idle(channel)
-    fee_outpoint = cluster.fund_script(PEER_WALLET_SCRIPT, CHANGE_SAT + 1_000)
+    fee_outpoint = cluster.fund_script(b"\x00\x20" + hash_bytes(FEE_WITNESS_SCRIPT), CHANGE_SAT + 1_000)
     unrelated_outpoint = cluster.fund_script(PEER_WALLET_SCRIPT, CHANGE_SAT)
     cluster.mine_and_wait(1)
     channel.mine_commitment()

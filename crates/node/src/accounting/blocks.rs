@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, iter, mem};
+use std::{io, mem};
 
 use bitcoin::opcodes::all::OP_CSV;
 use bitcoin::script::Instruction;
@@ -37,6 +37,20 @@ const ACCOUNTS: [(Account, AccountKind); 2] = [
 struct Output {
     owner: Owner,
     amount_msat: i64,
+}
+
+impl Output {
+    /// Tells whether `input`, which spends this output of a force close, counts as our claim.
+    fn is_own_claim(&self, input: &TxIn) -> bool {
+        // We spend an anchor only together with an account's output.
+        self.amount_msat > ANCHOR_SAT.cast_signed() * 1000
+            && match self.owner {
+                Owner::IdentifiedCommitment(_, side) | Owner::IdentifiedSecondStage(_, side) => {
+                    is_owner_spend(input) == (side == Side::Local)
+                }
+                _ => true,
+            }
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -222,11 +236,12 @@ impl Scanner {
         let origin = Origin::Transaction(Consensus(txid));
 
         let mut changes_msat = BTreeMap::<AccountKind, i64>::new();
-        let (mut slot, mut closed, mut next_owner) = (None, None, None);
+        let (mut slot, mut closed, mut commitment_owner) = (None, None, None);
+        let mut second_stage_owners = BTreeMap::new();
         // `None` if a foreign input contributes to the fee.
         let mut fee_msat = Some(0);
         let mut has_own_claim = false;
-        for input in &transaction.input {
+        for (index, input) in (0..).zip(&transaction.input) {
             let (outpoint, mut amount_msat) = (input.previous_output, None);
             if let Some(output) = self.outputs.remove(&Consensus(outpoint)) {
                 self.writes.push(encode_write(
@@ -239,26 +254,25 @@ impl Scanner {
                     Owner::Account(account) => {
                         *changes_msat.entry(account).or_default() -= output.amount_msat
                     }
-                    Owner::Commitment(owner) | Owner::SecondStage(owner) => {
-                        (slot, has_own_claim) = (Some(owner), true);
-                    }
-                    Owner::IdentifiedCommitment(owner, side)
-                    | Owner::IdentifiedSecondStage(owner, side) => {
+                    Owner::Commitment(owner)
+                    | Owner::SecondStage(owner)
+                    | Owner::IdentifiedCommitment(owner, _)
+                    | Owner::IdentifiedSecondStage(owner, _) => {
                         slot = Some(owner);
-                        // We spend an anchor only together with an account's output.
-                        has_own_claim |= output.amount_msat > ANCHOR_SAT.cast_signed() * 1000
-                            && is_owner_spend(input) == (side == Side::Local);
+                        has_own_claim |= output.is_own_claim(input);
                     }
                 }
-                if let Some(second_stage) = output.owner.get_second_stage() {
-                    next_owner = is_htlc_transaction(transaction).then_some(second_stage);
+                if let Some(owner) = output.owner.get_second_stage()
+                    && has_two_signatures(input)
+                {
+                    second_stage_owners.insert(index, owner);
                 }
             } else if let Some((entry, funding)) =
                 self.close_account(outpoint, Some(transaction), time_s)
             {
                 (slot, amount_msat) = (entry.key.slot, Some(funding.amount_msat));
                 let is_commitment = has_commitment_sequence(transaction);
-                next_owner =
+                commitment_owner =
                     is_commitment.then(|| Owner::from_commitment(&funding.state, transaction));
                 closed = Some((entry, funding, is_commitment));
             }
@@ -282,9 +296,7 @@ impl Scanner {
                 if self.track_output(outpoint, Owner::Account(account), amount_msat) {
                     *changes_msat.entry(account).or_default() += amount_msat;
                 }
-            } else if let Some(owner) = next_owner
-                && (closed.is_some() || is_second_stage_output(transaction, vout))
-            {
+            } else if let Some(owner) = commitment_owner.or(second_stage_owners.remove(&vout)) {
                 self.track_output(outpoint, owner, amount_msat);
             } else if let Some(state) = self.find_channel(outpoint)
                 && let Some(channel) = &state.channel
@@ -402,18 +414,8 @@ fn has_commitment_sequence(transaction: &Transaction) -> bool {
     transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG
 }
 
-/// Tells whether `spend` of a commitment's output has both parties' signatures. The outputs of any other
-/// spend belong to its sender alone.
-fn is_htlc_transaction(spend: &Transaction) -> bool {
-    spend.input.iter().any(has_two_signatures)
-}
-
-/// Tells whether output `vout` of an HTLC transaction belongs to the channel. The counterparty's signature
-/// covers the output at its input's index, and any other output is the sender's change.
-fn is_second_stage_output(transaction: &Transaction, vout: u32) -> bool {
-    (transaction.input.get(vout as usize)).is_some_and(has_two_signatures)
-}
-
+/// Tells whether `input`, which spends a commitment's output, is that of an HTLC transaction. The
+/// counterparty's signature covers only the output at the same index. Any other is the sender's alone.
 fn has_two_signatures(input: &TxIn) -> bool {
     // The script and the control block follow the signatures.
     input.witness.len() >= 4
@@ -431,7 +433,7 @@ fn is_owner_spend(input: &TxIn) -> bool {
     is_delayed || has_two_signatures(input)
 }
 
-/// Returns the owner of `commitment`, if a balance output proves it and [`is_owner_spend`] applies.
+/// Returns the owner of `commitment`, if `state` determines it and [`is_owner_spend`] applies.
 fn identify_commitment(state: &SlotState, commitment: &Transaction) -> Option<Side> {
     let channel = state.channel.as_ref()?;
     let context = &channel.setup.context;
@@ -450,8 +452,15 @@ fn identify_commitment(state: &SlotState, commitment: &Transaction) -> Option<Si
             .any(|kind| matches!(kind, OutputKind::ToLocal | OutputKind::ToRemote))
     };
     let candidates = [(Side::Local, local_point), (Side::Remote, remote_point)];
-    let [(side, _)] = Vec::from_iter(candidates.into_iter().filter(has_balance))[..] else {
-        return None;
+    let is_held = (state.get_local_commitment(number))
+        .and_then(|local| context.build_commitment(&local.content).ok())
+        .is_some_and(|local| local.txid == commitment.compute_txid());
+    let side = match Vec::from_iter(candidates.into_iter().filter(has_balance))[..] {
+        _ if is_held => Side::Local,
+        [(side, _)] => side,
+        // `state` has the points of our unrevoked commitments, but none that the peer has revoked.
+        [] if number < channel.next_remote_number => Side::Remote,
+        _ => return None,
     };
     (channel.parameters().get_contest_delay(side) > 1).then_some(side)
 }
@@ -462,32 +471,37 @@ fn list_unspent_close_outputs(
     state: &SlotState,
     funding_outpoint: OutPoint,
 ) -> Vec<(OutPoint, Output)> {
-    let mut transactions = BTreeMap::from_iter(
-        (follower.get_spend(&funding_outpoint))
-            .filter(|spend| has_commitment_sequence(&spend.transaction))
-            .map(|spend| (spend.transaction.compute_txid(), spend.transaction)),
+    let Some(commitment) = (follower.get_spend(&funding_outpoint))
+        .map(|spend| spend.transaction)
+        .filter(|transaction| has_commitment_sequence(transaction))
+    else {
+        return Vec::new();
+    };
+    let (txid, owner) = (
+        commitment.compute_txid(),
+        Owner::from_commitment(state, &commitment),
     );
-    let mut outputs = Vec::new();
-    let first_owner =
-        (transactions.values().next()).map(|commitment| Owner::from_commitment(state, commitment));
-    for owner in iter::successors(first_owner, |owner| owner.get_second_stage()) {
-        for (txid, transaction) in mem::take(&mut transactions) {
-            for (vout, output) in (0..).zip(&transaction.output) {
-                let (outpoint, amount_msat) =
-                    (OutPoint { txid, vout }, convert_to_msat(output.value));
-                if let Some(spend) = follower.get_spend(&outpoint) {
-                    if is_htlc_transaction(&spend.transaction) {
-                        transactions.insert(spend.transaction.compute_txid(), spend.transaction);
-                    }
-                } else if owner.get_second_stage().is_some()
-                    || is_second_stage_output(&transaction, vout)
-                {
-                    outputs.push((outpoint, Output { owner, amount_msat }));
-                }
-            }
-        }
-    }
-    outputs
+    let find_unspent_output = |(vout, output): (u32, &TxOut)| {
+        let outpoint = OutPoint { txid, vout };
+        let Some(spend) = follower.get_spend(&outpoint).map(|spend| spend.transaction) else {
+            return Some((outpoint, owner, output.value));
+        };
+        let ((index, _), output) =
+            ((0..).zip(&spend.input).zip(&spend.output)).find(|((_, input), _)| {
+                input.previous_output == outpoint && has_two_signatures(input)
+            })?;
+        let outpoint = OutPoint::new(spend.compute_txid(), index);
+        let owner = owner.get_second_stage()?;
+        (follower.get_spend(&outpoint).is_none()).then_some((outpoint, owner, output.value))
+    };
+    ((0..)
+        .zip(&commitment.output)
+        .filter_map(find_unspent_output))
+    .map(|(outpoint, owner, amount)| {
+        let amount_msat = convert_to_msat(amount);
+        (outpoint, Output { owner, amount_msat })
+    })
+    .collect()
 }
 
 /// Tells whether the state shows that `channel` was ready. Until then, its funding outpoint can be
@@ -516,4 +530,30 @@ fn verify_funding_spend(spend: &Transaction, funding_output: &TxOut) -> Option<(
 /// The supply of 21 million bitcoin is below `i64::MAX` msat.
 fn convert_to_msat(amount: bitcoin::Amount) -> i64 {
     amount.to_sat().cast_signed() * 1000
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Witness;
+
+    use super::*;
+
+    /// Format 4 stored each output of a close without the commitment's owner.
+    #[test]
+    #[should_panic(expected = "both parties' spends count as our claim")]
+    fn output_of_format_4_has_one_claiming_party() {
+        let output = Output {
+            owner: Owner::Commitment(Slot::default()),
+            amount_msat: 50_000_000,
+        };
+        let owner_witness: &[&[u8]] = &[&[1; 64], &[1; 64], &[0x51], &[0xc0; 33]];
+        let inputs = [owner_witness, &owner_witness[1..]].map(|elements| TxIn {
+            witness: Witness::from_slice(elements),
+            ..TxIn::default()
+        });
+        assert!(
+            !inputs.iter().all(|input| output.is_own_claim(input)),
+            "both parties' spends count as our claim"
+        );
+    }
 }

@@ -19,6 +19,7 @@ use super::proxy::Sender;
 
 /// After this time without a vote, a delivered message counts as dropped by the node.
 const FIRST_VOTE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_DELIVERY_COUNT: usize = 5;
 
 pub const PARTITIONED: LinkConditions = LinkConditions {
     round_trip: Duration::ZERO,
@@ -243,7 +244,7 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
         .await;
     // A node that notices the partition before it has logged the step proposes nothing, and
     // disconnects. The peer then retransmits its commitment.
-    loop {
+    for delivery_count in 1.. {
         let commitment = interception.await;
         fixture.set_voter_links(0..4, PARTITIONED);
         commitment.deliver();
@@ -251,6 +252,10 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
         if timeout(FIRST_VOTE_TIMEOUT, first_vote).await.is_ok() {
             break;
         }
+        assert!(
+            delivery_count < MAX_DELIVERY_COUNT,
+            "no vote on the fee update after {delivery_count} deliveries"
+        );
         interception = intercept_commitment();
         fixture.set_voter_links(0..4, LinkConditions::default());
     }

@@ -6,10 +6,10 @@
 
 **Cause.** An unconfirmed fee holds its whole input, and devices signed a split only as part of a claim.
 
-**Fix.** A watchtower [splits](../../docs/on-chain.md#splits) large outputs in advance. Claims whose cap is below the estimate leave half of a split reserve, also in their last blocks.
+**Fix.** A watchtower [splits](../../docs/on-chain.md#splits) large outputs in advance. Claims of 1,000 vB whose cap is below the estimate leave half of a split reserve, also in their last blocks.
 
 **Cost.** About 1,060 vB for each large deposit; `LnquorumFeeReserveLow` therefore fires below 95% of the limit. Under an overstated estimate, an honest capped claim no longer gets the other half.
-While a split is unconfirmed, `propose` omits its input, and a close without a deadline can wait for it. No watchtower raises its fee once all channels are closed.
+While a split is unconfirmed, `propose` omits its input, and a close without a deadline can wait for it. [Later](split_before_close.md) [fixes](pending_split_blocks_claims.md) cover small reserves, full tables and stalled splits.
 
 **Failed attempts.**
 
@@ -21,10 +21,10 @@ While a split is unconfirmed, `propose` omits its input, and a close without a d
 
 | Loss | Expected failure |
 |---|---|
-| No output has 2,000,000 sat, and one exceeds a third of the reserve. | `onchain/decoy_close_blocks_small_reserve` |
-| A hostile node takes a whole deposit as allowances before a watchtower locks the split's fee. That needs a balance of about `fee_reserve_sat` or less. | `forward_is_claimed_beside_a_capped_close_if_allowances_prevent_the_split` |
-| The split has not confirmed. | `onchain/unsplit_reserve_limits_large_close`, `onchain/unsplit_reserve_delays_capped_claims` |
+| A split would cost over 2% of its input, or that is below 200,000 sat. | `onchain/decoy_close_blocks_reserve_below_split_fee` |
+| No split confirms. | `onchain/unsplit_reserve_limits_large_close`, `onchain/unsplit_reserve_delays_capped_claims` |
 | Closes whose caps buy the estimate take every output, and blocks take more. | `onchain/understated_estimate_admits_decoy_closes` |
+| Stuck closes hold half, and a close of 1,000 vB is capped below an overstated estimate. | `onchain/stuck_closes_starve_heavy_close` |
 
 By reading, two watchtowers that choose inputs in the same second can also exceed the half.
 
@@ -32,7 +32,6 @@ By reading, two watchtowers that choose inputs in the same second can also excee
 |---|---|
 | A fee lock counts a capped claim's whole input | It misses a forward whose allowance came first. Locks count once for each watchtower, so one such claim would stop all forwards and all fees above a share. |
 | Confirmations leave room for the split's fee | A hostile node can spend that room on the close of an idle channel, which has the first choice of inputs. |
-| The split takes its fee from the shares | The reserve would no longer cover them. |
 
 Not tried: let an output that needs a split back no allowance. A hostile node would then gain nothing from a delay, but a deposit would back nothing until its split confirms.
 

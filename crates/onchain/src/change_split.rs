@@ -50,6 +50,10 @@ impl OutputShortage {
         };
     }
 
+    pub fn has_waiting_claim(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn record_split(&mut self, added_count: usize) {
         self.added_count += added_count;
     }

@@ -49,6 +49,8 @@ pub struct Wallet {
     pub(super) fee_locker: FeeLocker,
     pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
+    /// For the input of each split that a close's share has paid, the close's contested output and the fee.
+    pub(super) shared_split_fees_sat: Mutex<HashMap<OutPoint, (OutPoint, u64)>>,
 }
 
 impl Wallet {
@@ -68,6 +70,7 @@ impl Wallet {
             follower,
             output_shortage: Mutex::default(),
             funding_leases: Mutex::default(),
+            shared_split_fees_sat: Mutex::default(),
         }
     }
 

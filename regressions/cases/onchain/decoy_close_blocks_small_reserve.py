@@ -1,11 +1,9 @@
-"""A decoy close takes the only output of a reserve that is too small for a split, and a smaller forward is lost.
+"""A decoy close takes the only output of a reserve that is not split in advance, and a smaller forward is lost.
 
 With `--control` the decoy's route is left out.
 """
 
 from decoy_scenario import check_forward
 from gateway_harness import run_check
-
-EXPECTED_FAILURE = r"claimed False"
 
 run_check(lambda: check_forward(is_forward_first=True, forward_sat=400_000, reserve_sat=1_999_999))

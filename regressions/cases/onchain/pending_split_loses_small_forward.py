@@ -1,0 +1,36 @@
+"""A split that stalls at twice an understated estimate pays more than a small forward's cap, and that forward is lost.
+
+The wallet is empty, and the reserve has one output. The estimate is 11 sat/vB, and blocks take 25.
+With `--control` the estimate is 25 until the split has confirmed.
+"""
+
+from onchain_harness import run_check
+from reserve_scenario import Forward, check_all_claimed
+
+
+def check_forward(cluster, is_control):
+    cluster.call_ledger("simsetsplitrejection", False)
+    fund_script = cluster.fund_script
+
+    def fund_after_fee_rise(script, amount_sat):
+        cluster.fund_script = fund_script
+        cluster.mine_and_wait(1)
+        cluster.call_ledger(
+            "simsetbehavior", {"mining_sat_per_vb": 25, "estimate_sat_per_vb": 25 if is_control else 11}
+        )
+        return fund_script(script, amount_sat)
+
+    def kill_after_blocks(name):
+        kill_participant(name)
+        for _ in range(8):
+            cluster.mine_blocks(1)
+
+    kill_participant = cluster.kill_participant
+    cluster.fund_script, cluster.kill_participant = fund_after_fee_rise, kill_after_blocks
+    try:
+        return check_all_claimed(cluster, [Forward(40_000)], {14: (25, 11)})
+    finally:
+        cluster.kill_participant = kill_participant
+
+
+run_check(check_forward)

@@ -1,0 +1,40 @@
+"""`recover sweep` closes no channel while an underpaying split holds the reserve's only output.
+
+The wallet is empty. The feerate rises from 1 to 20 sat/vB after the split. With `--control` the split confirms first.
+"""
+
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from rotation_harness import DESTINATION, Peers, decode_address, run_scenario, wait_until
+
+DEVICE_INDEXES, MAX_BLOCK_COUNT = (0, 1, 2), 500
+
+
+def check_recovery(cluster, is_control):
+    cluster.set_up(slot_pool_size=4)
+    cluster.start_all()
+    approval = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
+    cluster.check_command(f"wallet withdraw --dir node --approval {approval}")
+    peers = Peers(cluster, 1)
+    (channel,) = peers.open_channels([0])
+    cluster.call_ledger("simfund", [{"value": 10_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
+    cluster.mine_blocks(1)
+    assert wait_until(lambda: cluster.call_ledger("getrawmempool"), 60)
+    for name in ["node", "watchtower", *cluster.voters[3:]]:
+        cluster.stop_process(name)
+    if is_control:
+        cluster.mine_blocks(1)
+    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20, "estimate_sat_per_vb": 20})
+    freeze_devices(cluster, DEVICE_INDEXES)
+    approve_plan(cluster, DEVICE_INDEXES)
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    status = mine_until_exit(cluster, "sweep", MAX_BLOCK_COUNT)
+    print(cluster.read_log("sweep")[-1200:])
+    is_closed = peers.is_funding_spent(channel)
+    return (
+        (status, is_closed) == (0, True),
+        f"exit status 0 within {MAX_BLOCK_COUNT} blocks",
+        f"{status=}, {is_closed=}",
+    )
+
+
+run_scenario(check_recovery)

@@ -1,32 +1,36 @@
-"""BroadcastFunding must not return FAILED_PRECONDITION if a block confirms the funding during the call.
+"""A BroadcastFunding during which the funding confirms must not return FAILED_PRECONDITION.
 
-`getrawtransaction` takes 1 s, which widens the interval between two reads. The control mines after the call.
+The gateway's bitcoind answers gettxspendingprevout 1 s late, and a block arrives meanwhile. --control: no block.
 """
 
-import threading
+import time
 
-from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
-from peer import NODE
+from ledger_faults import FaultyLedger
+from onchain_harness import RestartableCluster
+from unfunded_channel import UnfundedChannel
 
 
-def check_funding():
+def check_broadcast():
     with run_gateway_cluster() as cluster:
+        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
+        ledger = FaultyLedger(cluster, "node")
         gateway = cluster.start_gateway()
-        # Leaves the broadcast of the funding transaction to BroadcastFunding.
-        cluster.broadcast_transaction = lambda transaction: None
-        channel = GatewayChannel(cluster, NODE, is_activated=False)
-        channel.call_slot("BroadcastFunding", **channel.funding_terms)
-        cluster.call_ledger("simsetbehavior", {"delays_ms": {"getrawtransaction": 1_000}})
-        miner = threading.Timer(5 if IS_CONTROL else 0.5, cluster.call_ledger, ("simmine", 1))
-        miner.start()
-        status, response = gateway.call_once("BroadcastFunding", slot=channel.slot, **channel.funding_terms)
-        miner.join()
-        return (
-            status in ("OK", "UNAVAILABLE"),
-            "OK or UNAVAILABLE",
-            status if status == "OK" else f"{status} ({response})",
-        )
+        channel = UnfundedChannel(cluster)
+        cluster.call_gateway("ListOutputs")
+        request = dict(slot=channel.slot, **channel.funding_terms)
+        cluster.call_gateway("BroadcastFunding", **request)
+
+        def delay_call(call, forward_call):
+            if call["method"] == "gettxspendingprevout":
+                ledger.intercept_call = None
+                if not IS_CONTROL:
+                    cluster.call_ledger("simmine", 1)
+                time.sleep(1)
+
+        ledger.intercept_call = delay_call
+        status, detail = gateway.call_once("BroadcastFunding", **request)
+        return status in ("OK", "UNAVAILABLE"), "OK or UNAVAILABLE", f"{status} ({detail})"
 
 
-run_check(check_funding)
+run_check(check_broadcast)

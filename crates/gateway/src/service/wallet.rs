@@ -71,8 +71,11 @@ impl Service {
         if !self.look_up_outpoint(outpoint).await {
             return Err(Refusal::NotYet(Missing::Ledger).into());
         }
-        let is_confirmed = self.follower.get_unspent_output(&outpoint).is_some()
-            || self.follower.get_spend(&outpoint).is_some();
+        let is_in_block = || {
+            self.follower.get_unspent_output(&outpoint).is_some()
+                || self.follower.get_spend(&outpoint).is_some()
+        };
+        let is_confirmed = is_in_block();
         let wallet = self.onchain.get_wallet();
         if is_confirmed {
             if !wallet.is_funding_reversible(require_channel(&state)?) {
@@ -88,6 +91,10 @@ impl Service {
                 wallet.retain_funding_inputs(plan.txid, &outpoints);
             });
             let result = wallet.broadcast_funding(&plan, request.slot).await;
+            // A funding that has confirmed during the call has itself spent its inputs.
+            if result.is_err() && is_in_block() {
+                return Ok(proto::BroadcastFundingResponse { is_confirmed: true });
+            }
             match &result {
                 Ok(()) => drop(scopeguard::ScopeGuard::into_inner(reserved)),
                 Err(error) => {

@@ -12,6 +12,7 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::{ClientError, ReceiptStatus, ReportedReceipts};
+use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
     LiveHtlc, Receipt, ReceiptHeader, ReceiptStage, Refusal, SlotState, Source,
 };
@@ -75,8 +76,16 @@ pub(crate) async fn decide_receipt(
 ) -> bool {
     let deadline = Instant::now() + EVIDENCE_TIMEOUT;
     loop {
+        let was_deferred = stage.is_some() && must_defer_failure(node, receipt);
         match try_decide_receipt(node, receipt, &mut stage, is_legacy, deadline).await {
             Ok(Some(true)) => break,
+            Ok(Some(false))
+                if was_deferred || (stage.is_some() && must_defer_failure(node, receipt)) =>
+            {
+                while must_defer_failure(node, receipt) {
+                    wait_before_retry(node).await;
+                }
+            }
             Ok(Some(false)) => return false,
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "cannot decide a receipt; retrying"),
@@ -94,6 +103,33 @@ pub(crate) async fn decide_receipt(
         wait_before_retry(node).await;
     }
     true
+}
+
+/// Tells whether a source of `receipt` is on a closed channel, and the peers of all others are
+/// disconnected. Until a step fails a source, a process that reaches other voters can still claim the
+/// former, so a verdict of failure must be read again when a peer reconnects.
+fn must_defer_failure(node: &Node, receipt: &Receipt) -> bool {
+    let (mut has_closed_channel, mut has_disconnected_peer) = (false, false);
+    for &source in &receipt.sources {
+        let is_spent = (node.client.get_state(source.slot)).is_some_and(|state| {
+            (state.channel.iter()).any(|channel| {
+                let outpoint = &channel.parameters().funding_outpoint;
+                node.follower.get_spend(outpoint).is_some()
+            })
+        });
+        let incoming = (node.registry.find_by_slot(source.slot))
+            .filter(|incoming| !is_spent && !incoming.is_closing());
+        let is_unsettled =
+            find_part(node, source, &receipt.preimage).is_some_and(|live| live.removal.is_none());
+        match incoming {
+            None => has_closed_channel = true,
+            Some(incoming) if is_unsettled && !incoming.is_connected() => {
+                has_disconnected_peer = true;
+            }
+            Some(_) => return false,
+        }
+    }
+    has_closed_channel && has_disconnected_peer
 }
 
 /// Stores the preimage and [`ReceiptStage::Disclosed`] on an update quorum. A fulfilled part leaves

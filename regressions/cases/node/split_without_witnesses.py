@@ -15,8 +15,6 @@ from node_actions import get_funding_spend
 from node_harness import broadcast_peer_commitment, poll_until, run_scenario
 from receipt_harness import mine_to_height
 
-EXPECTED_FAILURE = "expected no failure of the 490,000 sat part after a claim of the other, got fail"
-
 
 def check_invoice(cluster, is_control):
     small, large, preimage = interrupt_mark(cluster, [10_000_000, 490_000_000], 0)

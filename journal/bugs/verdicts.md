@@ -540,3 +540,141 @@ A later row overrides an earlier one, and the README's known issues override bot
 | receipts retest | unconfirmed_claim_loses_other_parts | A restart forgets a claim that never confirmed | fixed | `node/unconfirmed_claim_loses_other_parts` failed before the fix and passes with it. By reading, the loss remains if a rotation or lost disks also leave the record unknown; that has no test. |
 | recovery retest | payout | a replacement keeps inputs that cost more than their value | fixed | `operator/payout_replacement_keeps_uneconomic_inputs` and `operator/small_inputs_are_paid_out_separately`. By reading, up to three inputs of a payout can still be overpaid, and more with `max_claim_fee_percent` above 50. |
 | recovery retest | operator3 lead 1 | outputs above their fee are left behind | open | Separate payouts do not fix it: one of only those outputs exceeds the devices' cap. `operator/sweep_omits_small_outputs` is expected to fail. |
+
+## Last verdicts
+
+"README n" is the number of a known issue at 7e47e562.
+
+| Area | Entry | Subject | Verdict | Evidence |
+|---|---|---|---|---|
+| tests | tests | the drain's timeout of five minutes | fixed | `rotation/drain_pauses_node_without_timeout`, with a clock 60 times as fast. It fails with the fix reverted. |
+| tests | tests | erasure of `inherited.bin` at an abort | fixed | `rotation/aborted_replacement_keeps_preimages` fails without the removal, and without the overwrite. |
+| tests | tests | a recovery's refused state | fixed | `plan_omits_only_the_channel_whose_state_a_device_refuses` fails if the refusal ends the plan, or if the plan keeps the channel. A refused state of `--source` has no test. |
+| tests | tests | `BroadcastFunding` on a retired slot | fixed | `rotation/retired_slot_is_funded`. With the fix reverted, the funding is broadcast. |
+| tests | tests | the gateway's expired `Withdraw` | fixed | `gateway/expired_withdrawal_is_reported_as_refused` fails with the fix reverted. |
+| tests | weak test | `refused_funding_keeps_charge` | fixed | It now requires the devices' refusal, as `UNAVAILABLE`, and fails with the fix reverted. Its first attempt reached the devices in 20 of 20 runs under load; it makes up to 40. |
+| tests | The gateway and rotation 4 | a standby accepts a replay that omits updates | open | "No fix is possible" holds only for today's state, by reading. A certified digest of the last commitment's updates would fix it, but changes every such step's digest, and was not tried. Expected failure: `gateway/standby_accepts_incomplete_replay`. |
+| tests | record3 lead 1, closed channels | a closed channel's memory is never released | open | No fix was tried. Expected failure: `resolver_releases_the_state_of_an_irrevocably_closed_channel`, which covers no voter. |
+| tests | tests | the Rust tests of f1f1f242 | fixed | The console's test and three tests of `setup keygen` fail with their code reverted. `command_that_reaches_no_node_says_that_it_sent_nothing` failed for `pay`, but hung for `channel close`; it now fails there too. ed358bf2 had removed the devices' denial with its tests. |
+| tests | tests | the Rust tests of bea0391d | fixed | All four fail with their code reverted or broken. None noticed a coverage record that is not loaded; `coverage_survives_a_restart` does. |
+| tests | tests | the Rust tests of 43b396e0 | fixed | Both unit tests fail with their checks removed. |
+| tests | weak test | `PassObserver` | open | A second of look-ups no longer counts as settled: `watchtower_is_settled_two_periodic_passes_after_its_last_lookup` failed before. It still infers from timing, because a watchtower does not report pending look-ups; no test shows that. |
+| tests | weak test | `scenario_14_limit_is_tightened_*` | fixed | Two races, found by reading, are removed. The grace period of 20 s on real clocks remains. |
+| payments | README, suspected | a part without an output counts as paid after another's fulfillment | fixed | Reproduced: `node/trimmed_part_counts_as_paid`, `gateway/pending_fulfillment_pays_trimmed_sibling`. By reading, a ballot's version that fulfills one part and fails another still counts both. |
+| payments | README, suspected | a gateway's restart makes a repeated refusal end a later payment | fixed | Reproduced: `gateway/restart_repeats_refusal_of_later_payment`. |
+| payments | README, suspected | a gateway's crash within a refusal keeps the accepted sibling | fixed | Reproduced: `gateway/interrupted_refusal_keeps_accepted_part`. The record names at most 63 siblings. |
+| payments | README, suspected | parts that differ only in expiry swap outcomes after a settled breach | fixed | Reproduced: `gateway/settled_breach_swaps_outcomes`. Keyed anchors were not run. |
+| payments | README, suspected | a peer's claim to our address appears as our sweep | fixed | Reproduced: `node/peer_claim_is_reported_as_sweep`, on our commitment. By reading, it remains for a commitment without a recognizable balance output. |
+| payments | README, suspected | K-1 liars hide a replaced key's receipt | open | Fixed while the other voters respond: `two_lying_voters_cannot_hide_the_receipt_of_a_replaced_key`. With another holder down, `two_lying_voters_and_a_stopped_one_cannot_hide_the_receipt_of_a_replaced_key` is expected to fail. Both show the hidden receipt in one process, not the split itself. |
+| payments | README, suspected | lost disks hide an unconfirmed claim | open | Reproduced: `node/lost_disks_hide_unconfirmed_claim` is expected to fail. No fix was built: counting an unknown record as complete causes the opposite loss, so it needs a new durable mark. |
+| payments | README, suspected | `pay` exits with 3 for a failure older than 1,536 | refuted | As a wrong answer. After 520 failed payments of three parts, the first host paid an evicted hash. A standby exited with 3, the documented status of an unknown outcome, and paid with an approval. Its message now says "may be paid". The run took 167 s, and is not in CI. |
+| fees | README 1 | a close that cannot confirm holds the reserve's only output | fixed for a split reserve; open otherwise | `onchain/decoy_close_blocks_subsequent_forward`, `decoy_closes_occupy_each_output` and `hostile_node::reserve_split`. Expected failures: `onchain/decoy_close_blocks_small_reserve`, `understated_estimate_admits_decoy_closes` and `forward_is_claimed_beside_a_capped_close_if_allowances_prevent_the_split`. |
+| fees | README 2 | many capped closes, or a limited large one, with few outputs | fixed for a split reserve; open otherwise | `onchain/capped_claims_outnumber_outputs` and `overstated_estimate_limits_large_close`. Expected failures: `onchain/unsplit_reserve_delays_capped_claims` and `unsplit_reserve_limits_large_close`. |
+| fees | split lead | confirmations count a capped claim's whole input | not tried | By reading, it misses a forward whose allowance came first, and one such claim would stop all forwards and all fees above a share. |
+| fees | split review 1 | a recovery pays for a pending split once for each output | fixed | `operator/payout_overpays_for_pending_split`: 1,322,500 sat before, and 120,789 after. |
+| fees | split review 2 | a split replaces a pending withdrawal to the reserve | fixed | `split_does_not_replace_a_withdrawal_to_the_reserve`. |
+| fees | split review 3 | a deposit of exactly `fee_reserve_sat` raises a permanent alert | fixed | The alert fires below 95%; `deploy/alerts.test.yml`. |
+| fees | split review 4 | `withdraw`, the history or `status` misreport a split | refuted | `split_of_the_reserve_is_reported_by_withdraw_and_in_the_history`. By reading, `propose --all` omits the input of a pending split, as that of any pending transaction. |
+| fees | split review 5 | eviction or reorganization of a split | refuted | `split_returns_after_an_eviction_and_a_reorganization`. |
+| fees | split review 6 | devices of `5aad9f0` cannot decode a split | refuted | By reading: the frame version differs, so all hosts upgrade together. |
+| fees | split review 7 | a stolen watchtower key repeats splits | refuted | By reading: a split spends and pays only the reserve, which L4 already counts as lost. An honest watchtower charges it to the daily limit of O11. |
+| recovery | changed_destination_misses_small_payout | a small payout confirms to a superseded destination | fixed | `operator/changed_destination_misses_small_payout`. By reading, a payout within 1 sat/vB of its cap still cannot be redirected, because a replacement adds no inputs; `sweep` warns and reports the old address. |
+| recovery | the same, `--stall` | `sweep` waits after a rise of 5% | fixed | `operator/sweep_waits_for_irreplaceable_payout`. It ends and names the unconfirmed payout, which no fee within the cap can confirm. |
+| recovery | overpay | three merged inputs cost 82,650 sat | fixed | `operator/payout_replacement_overpays_for_merged_inputs`; the payout equals the control's. |
+| recovery | overpay_percent | a cap of 90% costs 175,000 sat | fixed | `operator/payout_replacement_overpays_at_high_cap`; the payout equals the control's. |
+| recovery | large_stall | merged inputs make a large payout irreplaceable | fixed | `operator/merged_inputs_make_payout_irreplaceable`. |
+| recovery | rise_between | a rise between the payouts leaves 1,000,000 sat | fixed | `operator/small_payout_misses_low_feerate`. |
+| recovery | README 7 | `sweep` leaves marginal outputs | open | O12 allows them in a payout of large inputs, so a fix is possible at a constant feerate. By calculation, many of them lose far more after a rise, because a replacement pays the first fee even without them. No new attempt; `operator/sweep_omits_small_outputs` is expected to fail. |
+| recovery | README 6 | nonce reuse in upgraded clusters with N ≥ 2K | open | By reading, no small sound fix exists. K devices cannot tell a disjoint recovery from lost voters, so refusing an uncertified version breaks P7, and signing the certified one risks a revoked commitment. `disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version` is expected to fail. |
+| recovery | lead | `--drain-early` with an unresolved channel and a deposit in each block | fixed | Reproduced; `operator/deposits_postpone_small_payout`. As its help says, the option can leave a close without a fee input: `sweep` then asks for a deposit. A payout now omits an input that a claim has spent since the listing. |
+| recovery | lead | a recovery's start with thousands of channels with incoming HTLCs | refuted | One run with 2,000 channels, each with a held incoming and outgoing HTLC of 2,400 sat: `sweep` reported after 4 s, and all were closed after 20 s. They had no receipts or preimages, and the run stopped after the closes. |
+| receipts | find | watchtower claims after a failed part | fixed | `node/watchtower_claims_after_failed_part` and `part_is_listed_as_expiring_only_if_no_reader_can_disclose` fail without the fix. |
+| receipts | find | gateway's claim loses a sibling | fixed | `gateway/gateway_claim_loses_sibling_part`. By reading, a window of one retry interval remains. |
+| receipts | find | stale refusal in a recovery | fixed | `receipt_outranks_the_refusal_on_a_voter_that_missed_it` and `gateway/stale_refusal_overrides_receipt`. |
+| receipts | find | late refusal claims refused HTLCs | fixed | `gateway/late_refusal_claims_refused_htlc`. |
+| receipts | find | interleaved refusal loses a part | fixed | `gateway/interleaved_refusal_loses_part`. If only the later part is fulfilled, the calls equal a retry, and the earlier part stays refused. |
+| receipts | find | early close reveals an unpaid preimage | open | `node/early_close_reveals_unpaid_preimage`. By reading, the ledger is the same after a replaced claim. A mark on the voters before each claim could decide it, and was not attempted. |
+| receipts | receipts lead 1 | verdicts from cached states | not tried | By reading, the node fails a possibly complete receipt only where the ledger alone withholds it. No further stale verdict was run. |
+| receipts | receipts lead 2 | a close without the part's output counts | open | By reading, it is another trigger of `node/early_close_reveals_unpaid_preimage`; it has no test of its own. |
+| receipts | receipts lead 3 | a part passes between two refusals | no fix is possible | By reading, the calls equal those of `gateway/repeated_refusal_ends_later_payment`, where the part must stay accepted. |
+| receipts | receipts lead 4 | recoveries with a close height, reorganized closes, settled channels | not tried | Only the existing recovery cases ran. |
+| receipts | test | `gateway/concurrent_refusal_keeps_accepted_part` missed its bug | fixed | A third part always lacks a verdict at the refusal. The case failed in 6 of 6 runs before its bug's fix. |
+| leads | recovery3 lead 1 | a recovery forgets a preimage that its evicted claim has revealed | open | Reproduced in 3 of 3 runs: `recover wait` never claims the other part, of 490,000 sat. See `recovery_forgets_evicted_claim.md` and `.py`. It passes if the claim stays in the mempool. |
+| leads | A21, closing channels | a route that one voter has closes the outgoing channel | open | Reproduced in 3 of 3 runs, with a lost log, the sender's force close, and that voter's return after the expiry while two others are down. See `pending_route_closes_outgoing.md` and `.py`. The gateway was not run. |
+| leads | Third tests: connectors | two parts on a closed channel count as fulfilled by hash | fixed | `operator/unclaimed_part_counts_as_paid`, rerun. |
+| leads | payouts retest, new | a part without an output counts as paid after another's fulfillment | fixed | `node/trimmed_part_counts_as_paid`, rerun. |
+| leads | Third tests: connectors | one failed estimate bumps a funding to 20 sat/vB | fixed | `onchain/failed_estimate_raises_fees`, rerun. |
+| leads | record3 lead 3 | a forward clock step blocks payments for a day | fixed | `node/clock_step_blocks_payments`, rerun. A step below 3 hours stays open, in its own row. |
+| leads | Third tests: connectors; payouts retest, lead | `start_payment` ignores a failure marker for an unknown part | refuted | As a wrong answer. A held part failed under a standby, which then made six more payments; after a switch back, `pay` paid the hash with status 0. By reading, `certify_outcome` applies the marker, so only a part stored as unknown before its marker existed gives 3, the status of an unknown outcome. |
+| leads | payouts retest, lead | an imported pending part without a channel is never resumed | refuted | A watchtower closed and resolved a channel with a held part. Over 300 blocks later an empty standby paid that hash over a new channel, with status 0. By reading, the registry drops only channels without a first commitment, which have no parts. A rotation in between was not run. |
+| leads | payouts retest, lead | a table with only unchecked steps counts as stalled | refuted | For `pay`: `status` showed no problem during 30 s with 16 concurrent payers and links of 50 ms, or 45 s with 48 and 100 ms. All 191 payments succeeded. By reading, the flag is only reported, and refuses nothing. |
+| leads | rotation retest, lead | `recover status` shows commitment 0 where the limit is commitment 1 | refuted | As a loss. With an incoming HTLC in commitment 1, recoveries on devices 2, 3, 4 and on 0, 3, 4 paid out 398,535 of the 400,000 sat. `status` showed the certified commitment, with 0 HTLCs, and the plan named commitment 1. |
+| leads | fees3 lead 3 | a third large close with the same expiry misses its last block | refuted | For a reserve that may split. One run with forwards of 800,000, 700,000 and 600,000 sat, each beside 20 HTLCs, blocks at 110 sat/vB and an estimate of 350: all claims confirmed 10 blocks before the expiry. An unsplit reserve stays open, as `onchain/unsplit_reserve_delays_capped_claims`. |
+| leads | receipts retest, lead | a new key's node ignores a receipt with two reporters | open | By reading, it is the row "K-1 liars hide a replaced key's receipt": `has_disputed_receipt` now waits for voters that can give it K reporters. With another holder down, `two_lying_voters_and_a_stopped_one_cannot_hide_the_receipt_of_a_replaced_key` is expected to fail. |
+| leads | receipts retest, lead | no watchtower decrypts a replaced key's receipt | refuted | As a loss; by reading, the behaviour is real. Without a record no preimage has left, and both parts fail: the control of `node/new_node_key_splits_receipt`. With one record both are fulfilled: that case. Both were rerun. |
+| leads | Closes and fundings 2 | `wallet outputs` and a proposal treat reserved inputs as free | refuted | As a loss: in `onchain/lost_log_forgets_funding`, rerun, the withdrawal exits with 3 and the funding confirms. The listing still marks no reservation. |
+| leads | Receipts, fee inputs and amendments (9178359) | a pending withdrawal of 5aad9f0 counts as a funding | refuted | As a loss, by reading: `read_holder` spares lock time 0 only in the wallet, so the reserve, which backs the forwards, is unaffected. That withdrawal's inputs pay no claim until it confirms. |
+| leads | recovery3 leads 3 and 4 | `sweep` pays out a later deposit, or an underpaying top-up of the reserve | refuted | As a loss, by reading: both go to the approved destination. A later plan can need another deposit. |
+| leads | A12 | a stolen watchtower key burns the reserve | refuted | As a broken promise, by reading: docs/security.md#losses lists the reserve's balance as that key's cost. No tighter bound was tried. |
+| leads | A30 | a part on a closed channel needs a new approval | refuted | As a wrong answer: the status is 1, the message asks for a new approval, and the retry pays. `node/approved_retry_after_close`, rerun. |
+| connectors | operator find | failover after the upgrade pays again | fixed | `operator/failover_after_upgrade_pays_again`: its paused-node form fails without the fix; with `--upgrade` (not in CI), 0 of 24 hashes were paid twice in one run. The fix makes the upgrade's step 6 wait for the upload; a host lost during it still takes the rest with it. |
+| connectors | operator find | `join` reactivates a superseded node | fixed | `rotation/join_reactivates_superseded_node`. |
+| connectors | connectors find | lagging gateway refuses a write-off | fixed | `gateway/lagging_gateway_refuses_write_off`, also with `--failing`. |
+| connectors | connectors find | refused broadcast keeps its charge | fixed | `gateway/refused_broadcast_keeps_charge` and `gateway/rejected_broadcast_promises_no_change`. A rejection by the ledger keeps the charge, and is `UNAVAILABLE`. |
+| connectors | connectors lead 1 | expiry checked only at the own height | fixed | `node/lagging_node_offers_expired_forward` and `gateway/lagging_gateway_offers_expired_forward`. |
+| connectors | connectors lead 2 | failing bitcoind: an offer above the daily limit is recorded | not tried | |
+| connectors | connectors lead 3 | `OUT_OF_RANGE` above 4 MiB is unlisted | not tried | |
+| connectors | connectors lead 4 | a fundee stores an unsigned `push_approval` | not tried | |
+| connectors | connectors lead 5 | `BroadcastFunding` refused after a reorganization, later OK | not tried | By reading, that rejection by the ledger is now `UNAVAILABLE`. |
+| connectors | connectors lead 6 | a lagging gateway's `open_height` | not tried | |
+| connectors | connectors lead 7 | a clock step raises `min_time_s` without a ledger view | not tried | |
+| connectors | operator lead 1 | forwards fail until the watchtowers' first pass after the upgrade | not tried | |
+| connectors | operator lead 2 | a pending force close of the old release is forgotten | not tried | |
+| connectors | operator lead 3 | `status` blames the voters for a replaced key or an old manifest | not tried | |
+| connectors | operator lead 4 | `error` sent after a force close of an idle channel | not tried | |
+| connectors | operator lead 5 | `drain --wait` keeps waiting after an earlier refusal | not tried | |
+| connectors | operator lead 6 | repeated `rotation keygen` and `roster` exit with 1 | not tried | |
+| connectors | operator lead 7 | `drain` without witnesses after a kill under load | not tried | |
+| connectors | operator lead 8 | 48 concurrent payments stall on `5aad9f0` | not tried | |
+| receipts | README | early close reveals an unpaid preimage | fixed | For the node and watchtowers, by the use mark: `node/early_close_reveals_unpaid_preimage`. |
+| receipts | README | the same in a recovery | open | A recovery's claims leave no mark, so the close still decides. `recovery_withholds_an_unused_preimage_after_an_expiry_despite_a_timely_close` is expected to fail; one run of a first `recover sweep` did not show it. |
+| receipts | README | lost disks hide an unconfirmed claim | fixed | `node/lost_disks_hide_unconfirmed_claim`, `use_mark_survives_restarts_and_rolling_wipes`. A rotation with a mark was not run. |
+| receipts | find | a recovery ignores an unconfirmed claim | fixed | Reproduced: `node/recovery_ignores_unconfirmed_claim`. By reading, it remains if only an earlier recovery has claimed. |
+| receipts | README, suspected | the gateway dies between a claim and its next record | fixed | `claim_is_signed_only_after_the_preimage_of_its_sibling_was_sent` fails without the fix. It was not reproduced on the real programs. |
+| receipts | README, suspected | a live paid part protects a refused attempt | fixed | Reproduced: `gateway/paid_part_disables_later_refusal`, `gateway/repeated_paid_part_disables_later_refusal`, `gateway/restart_merges_paid_and_later_payment`. |
+| receipts | find | a deposit from a peer's HTLC change is a sweep | fixed | `node/peer_change_is_reported_as_sweep`. |
+| receipts | find | an interleaved refusal loses the first part | open | `gateway/interleaved_refusal_loses_first_part` is expected to fail. By reading, the calls equal a refused attempt and its retry, whose earlier part must not be claimed. |
+| receipts | receipts leads | disputed accepted receipts delay a watchtower's read; a repeated paid part and refusal record a refused HTLC | not tried | The first is by reading; the second comes from one unminimized run before the fix of the live paid part. |
+| recovery and routes | recovery_forgets_evicted_claim | a recovery's evicted claim | fixed | `node/recovery_forgets_evicted_claim`, and its `restarted_` and `second_` variants. `sweep` uses the same backend, by reading. |
+| recovery and routes | pending_route_closes_outgoing | a pending route after the peer's close | fixed | `node/pending_route_closes_outgoing` and `gateway/pending_route_closes_outgoing`. |
+| recovery and routes | pending route, lead | a pending route after our own force close | open | No step can follow that close. Ignoring such routes was rejected by reading, and no fix was built. `node/pending_route_outlives_force_close` is expected to fail. |
+| history | N16 | a deposit from the change of a peer's HTLC transaction is our sweep | fixed | `node/peer_change_is_reported_as_sweep` fails before and passes after, on both formats. The same rule at the history's start has no test of a peer's change. |
+| history | N16 | a peer's claim on a commitment without a recognizable balance is our sweep | fixed | `node/revoked_balance_is_reported_as_sweep`, on both formats; it also requires the penalties' entries. |
+| history | N16 | the same for a close that format 4 has scanned, or a peer with our keys | open | By reading; no fix was tried. `output_of_format_4_has_one_claiming_party` shows only that such a stored output counts either party's spend as ours. |
+| recovery | payout find 1 | a pending split stalls the payout, and pays a superseded destination | fixed | `operator/pending_split_stalls_payout` fails without the fix. |
+| recovery | payout find 2 | `--drain-early` takes the fee inputs of closes and HTLCs | fixed | `operator/early_payout_takes_fee_inputs` fails without the fix. |
+| recovery | payout find 3 | exit status 0 with a pending payout | fixed | `operator/sweep_reports_pending_payout_as_done` fails without the fix. |
+| recovery | 16f545ea | a payout replaces a concurrent spend | fixed | `operator/payout_replaces_concurrent_spend` fails with that commit's filter disabled. |
+| recovery | payout lead 1 | a claim between the mempool check and the lease | not tried | By reading, the window remains, but an early payout now waits for the closes. |
+| recovery | payout lead 2 | `--drain-early` with an incoming HTLC whose preimage is known | not tried | By reading, the reserve now stays for it. Only a held forward was run. |
+| recovery | payout lead 3 | reorganizations; a split with `--drain-early` | not tried | |
+| fees | split 1 | allowances prevent the split | fixed | The close's share pays for it: `forward_is_claimed_beside_a_capped_close_if_allowances_prevent_the_split`. |
+| fees | split 2 | a reserve below 2,000,000 sat is never split | fixed from 200,000 sat and about 12,200 f sat; open below | `onchain/decoy_close_blocks_small_reserve`. Expected failure: `onchain/decoy_close_blocks_reserve_below_split_fee`. |
+| fees | split 3 | an understated estimate admits decoys | open | Two attempts failed (split_before_close.md). Expected failure: `onchain/understated_estimate_admits_decoy_closes`. |
+| fees | split 4 | no split confirms | open | No further fix was built; the argument is in split_before_close.md. Expected failures: `onchain/unsplit_reserve_*`. |
+| fees | split test 1 | a pending split blocks a force close | fixed | `onchain/pending_split_blocks_force_close`. |
+| fees | split test 2 | a pending split blocks a recovery | fixed | `operator/pending_split_blocks_recovery`. |
+| fees | split test 3 | a stalled split blocks a small forward | fixed | `onchain/pending_split_loses_small_forward`. |
+| fees | split test 4 | stuck closes starve a capped claim | fixed under 1,000 vB; open above | `onchain/stuck_closes_starve_capped_claim`. Expected failure: `onchain/stuck_closes_starve_heavy_close`. |
+| fees | split test 5 | 32 capped claims get half of the reserve | open | The limit no longer applies to them, but forwards expired in 1 of 5 runs (3 of 5 before). The outcome varies, so CI has no case. |
+| fees | split test lead | `propose withdrawal --all` omits the input of a pending split | not tried | |
+| receipts | split_after_partial_mark | the node fails a part after a watchtower's claim | fixed | `node/split_after_partial_mark` failed 4 of 4 runs before, and now fulfills the part. By reading, a race between the last read and the failure remains. |
+| receipts | split_without_witnesses | the same without witnesses | fixed | `node/split_without_witnesses`, likewise. |
+| receipts | recovery_reveals_marked_preimage | a recovery claims after a timeout | open | A revert was rejected by reading, because it restores a worse loss. `node/recovery_reveals_marked_preimage` is expected to fail. |
+| receipts | paused_device_reveals_unused_preimage | four reports cannot show that no mark exists | open | No fix tried. `node/paused_device_reveals_unused_preimage` is expected to fail. |
+| receipts | interleaved_refusal_after_paid_part | an unrelated refusal loses the earlier part | open | No fix tried. `gateway/interleaved_refusal_after_paid_part` is expected to fail. |
+| connectors | find | a confirming funding is refused | fixed | `gateway/confirming_funding_is_refused`. |
+| fees | find | a close waits for a split past its deadline | fixed | `onchain/split_delays_close_past_deadline`. |
+| fees | find | a pending split loses a small forward in a recovery | open | No fix was tried. Expected failure: `operator/pending_split_loses_forward_in_recovery`. |
+| recovery | find | `--drain-early` misjudges HTLCs | open | No fix was tried. Three expected failures; see early_payout_misjudges_htlcs.md. |
+| receipts | find | a recovery marks a claim that bitcoind rejects | open | No fix was tried. Expected failure: `node/rejected_claim_reveals_unpaid_preimage`. |

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_client::{Client, ClientOptions, ResponseSender, StepLog, VoterLink};
 use lnquorum_crypto::{IdentityKey, PublicIdentity, VoterSet};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{ConnectionEpoch, Request, Response, VoterIndex};
+use lnquorum_protocol::{ConnectionEpoch, Request, Response, Slot, VoterIndex};
 use lnquorum_transport::MAX_FRAME_BYTES;
 use rand::RngExt;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +33,8 @@ pub(super) struct LinkFaults {
     pub is_unreachable: bool,
     /// While set, every proposal of a step is lost.
     pub drops_proposals: bool,
+    /// While set, every certificate of this slot is lost.
+    pub lost_certificate_slot: Option<Slot>,
     /// The probability that the voter crashes during a sync that has writes.
     pub sync_crash_probability: f64,
 }
@@ -135,6 +137,14 @@ impl Simulation {
                     {
                         if matches!(request, Request::Propose { .. })
                             && self.get_machine(voter).link_faults.drops_proposals
+                        {
+                            continue;
+                        }
+                        if matches!(
+                            request,
+                            Request::Commit(_) | Request::Apply { .. } | Request::Adopt(_)
+                        ) && request.slot()
+                            == self.get_machine(voter).link_faults.lost_certificate_slot
                         {
                             continue;
                         }

@@ -71,13 +71,17 @@ impl Plan {
         plan
     }
 
-    /// Returns a plan for the default deployment without a faulty voter.
+    /// Returns a plan for the default deployment without a faulty voter, unless `run` replaces one.
     pub fn from_directed_run(run: DirectedRun, seed: u64) -> Self {
+        let (shape, unreliable_voters) = match run {
+            DirectedRun::RotationAfterHiddenTableStep => ((3, 5, 0), vec![4]),
+            _ => ((3, 5, 2), Vec::new()),
+        };
         Self {
             mode: Mode::Minority,
-            shape: (3, 5, 2),
+            shape,
             byzantine_voters: Vec::new(),
-            unreliable_voters: Vec::new(),
+            unreliable_voters,
             directed_run: Some(run),
             ..Self::draw_without_scenarios(seed).0
         }

@@ -4,6 +4,7 @@ mod balance;
 mod funds;
 mod outputs;
 mod urgency;
+mod void_steps;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub(super) use self::balance::BalanceChecker;
 pub(super) use self::funds::Funds;
 use self::outputs::CapturedOutput;
 use self::urgency::UrgentHeights;
+use self::void_steps::TableUses;
 use super::plan::{Mode, Plan};
 use super::{Property, Violation};
 use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk};
@@ -40,6 +42,7 @@ pub(super) struct Checker {
     /// The decided step of each slot and sequence number.
     decisions: BTreeMap<(Slot, u64), StepHeader>,
     slots: BTreeMap<Slot, SlotHistory>,
+    table_uses: TableUses,
     /// The preimages of the HTLCs that a certified step, a committed ballot or a recovery fulfills.
     pub fulfilled_preimages: Vec<[u8; 32]>,
     /// The preimages that an honest voter has stored with a lock.
@@ -77,15 +80,21 @@ impl Checker {
             ballot_sequences: BTreeMap::new(),
             decisions: BTreeMap::new(),
             slots: BTreeMap::new(),
+            table_uses: TableUses::default(),
             fulfilled_preimages: Vec::new(),
             ballot_preimages: Vec::new(),
         })
     }
 
     /// Audits the old roster's outputs. Its votes then count no more, but its certified steps and
-    /// its base nonce sessions still do.
-    pub fn start_next_roster(&mut self, keys: &ClusterKeys) -> Result<(), Violation> {
+    /// its base nonce sessions still do. Returns the result of [`Self::void_table_steps`] for `disks`.
+    pub fn start_next_roster(
+        &mut self,
+        keys: &ClusterKeys,
+        disks: &[(VoterIndex, Disk)],
+    ) -> Result<u64, Violation> {
         self.audit_outputs().1?;
+        let void_count = self.void_table_steps(&keys.cluster, disks)?;
         self.keys = keys.clone();
         for voter in &mut self.byzantine_voters {
             *voter = Arc::new(keys.create_colluder(voter.index)?);
@@ -96,7 +105,7 @@ impl Checker {
             Vec::from_iter(certified.map(|(header, _)| keys.cluster.hash_statement(header)));
         self.ballots.retain(|digest, _| digests.contains(digest));
         self.locks.clear();
-        Ok(())
+        Ok(void_count)
     }
 
     /// Counts the votes on the steps that have no update quorum.
@@ -153,6 +162,7 @@ impl Checker {
         disk: &Disk,
     ) -> Result<(), Violation> {
         self.capture_output(voter, request, response)?;
+        self.table_uses.record_response(voter, request, response);
         match (request, response) {
             (Request::Propose { step, decision, .. }, Response::StepVote(vote)) => {
                 if decision.is_some() {

@@ -35,6 +35,9 @@ pub enum DirectedRun {
     },
     /// A node logs a revocation that reaches no voter. It restarts after a rotation has drained the other log.
     RotationAfterLoggedRevocation,
+    /// Without witnesses, only a crashed node has the certificate of a table step. A rotation drains
+    /// the other log, and replaces an unreachable device.
+    RotationAfterHiddenTableStep,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -83,6 +86,9 @@ impl System {
             } => self.send_forward_bursts(burst_count, forward_count).await,
             DirectedRun::RotationAfterLoggedRevocation => {
                 self.rotate_after_logged_revocation().await
+            }
+            DirectedRun::RotationAfterHiddenTableStep => {
+                self.rotate_after_hidden_table_step().await
             }
             DirectedRun::HtlcAfterStart => {
                 self.nodes.crash_node(0, false);
@@ -213,6 +219,41 @@ impl System {
         self.move_all_peers(0);
         self.nodes.start_node(0).await?;
         self.wait_until_settled().await
+    }
+
+    async fn rotate_after_hidden_table_step(&self) -> Result<(), Violation> {
+        let simulation = &self.simulation;
+        let get_table_state = || simulation.checker.borrow().get_state(PAYMENT_SLOT);
+        self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
+            .await?;
+        sleep(SETTLING_TIME).await;
+        let sealed_sequence = get_table_state()?.sequence;
+        for voter in simulation.plan.list_voters() {
+            simulation
+                .get_machine(voter)
+                .link_faults
+                .lost_certificate_slot = Some(PAYMENT_SLOT);
+        }
+        self.send_fixed_forward(300_000, Resolution::Fulfill);
+        self.wait_until(async || {
+            let is_certified =
+                get_table_state().is_ok_and(|state| state.sequence > sealed_sequence);
+            (!is_certified).then(|| format!("the table has no step after {sealed_sequence}"))
+        })
+        .await?;
+        self.nodes.crash_all_nodes();
+        (simulation.plan.list_voters()).for_each(|voter| simulation.repair_voter(voter));
+        let lost_device = simulation.plan.get_last_device();
+        simulation
+            .get_machine(lost_device)
+            .link_faults
+            .is_unreachable = true;
+        self.move_all_peers(1);
+        self.attempt_rotation().await?;
+        simulation.repair_voter(lost_device);
+        self.wait_until_settled().await?;
+        self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
+            .await
     }
 
     async fn fail_over_during_opening(

@@ -153,6 +153,8 @@ impl Nodes {
         replaced: VoterSet,
     ) -> Result<Option<Epoch>, Violation> {
         self.crash_all_nodes();
+        // The next roster can certify another step at the sequence number of a void one.
+        self.done_sequences.take();
         let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
         let (log, ledger) = (
             self.hosts[host].borrow().log.clone(),

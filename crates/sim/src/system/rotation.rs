@@ -60,7 +60,12 @@ impl Simulation {
             replaced,
             self.draw_range(0..u64::MAX),
         )?;
-        self.checker.borrow_mut().start_next_roster(&keys)?;
+        let continuing = (self.plan.list_voters()).filter(|voter| !replaced.contains(*voter));
+        let disks = Vec::from_iter(
+            continuing.map(|voter| (voter, self.get_machine(voter).host.disk.clone())),
+        );
+        let void_count = self.checker.borrow_mut().start_next_roster(&keys, &disks)?;
+        self.add_to_count("rotations/void table steps", void_count);
         let unreliable =
             (self.plan.unreliable_voters.iter()).filter(|voter| replaced.contains(**voter));
         self.checker

@@ -48,6 +48,16 @@ fn logged_revocation_from_before_a_rotation_closes_no_channel() {
 }
 
 #[test]
+fn next_roster_replaces_a_hidden_table_step() {
+    for outcome in check_run(DirectedRun::RotationAfterHiddenTableStep) {
+        assert_eq!(
+            outcome.event_counts.get("rotations/void table steps"),
+            Some(&1)
+        );
+    }
+}
+
+#[test]
 fn htlc_right_after_a_start_is_resolved_without_a_close_or_a_loss() {
     check_run(DirectedRun::HtlcAfterStart);
 }

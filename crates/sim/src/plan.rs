@@ -74,7 +74,8 @@ impl Plan {
     /// Returns a plan for the default deployment without a faulty voter, unless `run` replaces one.
     pub fn from_directed_run(run: DirectedRun, seed: u64) -> Self {
         let (shape, unreliable_voters) = match run {
-            DirectedRun::RotationAfterHiddenTableStep => ((3, 5, 0), vec![4]),
+            DirectedRun::RotationAfterHiddenTableStep
+            | DirectedRun::RotationAfterHiddenPaymentRecord => ((3, 5, 0), vec![4]),
             _ => ((3, 5, 2), Vec::new()),
         };
         Self {
@@ -142,6 +143,10 @@ impl Plan {
                 ..Limits::default()
             },
             Mode::Minority | Mode::Chaos => Limits {
+                allowance_slot: match self.directed_run {
+                    Some(DirectedRun::RotationAfterHiddenPaymentRecord) => 1,
+                    _ => Limits::default().allowance_slot,
+                },
                 daily_spending_limit_sat: DAILY_LIMIT_SAT,
                 allow_anchor_channels: true,
                 ..Limits::default()

@@ -4,12 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bitcoin::FeeRate;
-use lnquorum_channel::{CommitmentFormat, Side};
-use lnquorum_node::control::Request;
+use lnquorum_channel::{CommitmentFormat, Side, compute_payment_hash};
+use lnquorum_node::control::{PayRequest, PaymentReceipt, Request};
 use lnquorum_protocol::PAYMENT_SLOT;
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{
-    ChannelAction, Command, CommitmentChoice, ConnectionAction, HtlcChange, Resolution,
+    ChannelAction, Command, CommitmentChoice, ConnectionAction, HtlcChange, Instruction, Resolution,
 };
 use tokio::time::sleep;
 
@@ -38,6 +38,9 @@ pub enum DirectedRun {
     /// Without witnesses, only a crashed node has the certificate of a table step. A rotation drains
     /// the other log, and replaces an unreachable device.
     RotationAfterHiddenTableStep,
+    /// The same for the record of a paid part, with the allowance table on another slot. The
+    /// operator repeats the payment after its charge has lapsed.
+    RotationAfterHiddenPaymentRecord,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -89,6 +92,9 @@ impl System {
             }
             DirectedRun::RotationAfterHiddenTableStep => {
                 self.rotate_after_hidden_table_step().await
+            }
+            DirectedRun::RotationAfterHiddenPaymentRecord => {
+                self.rotate_after_hidden_payment_record().await
             }
             DirectedRun::HtlcAfterStart => {
                 self.nodes.crash_node(0, false);
@@ -228,12 +234,7 @@ impl System {
             .await?;
         sleep(SETTLING_TIME).await;
         let sealed_sequence = get_table_state()?.sequence;
-        for voter in simulation.plan.list_voters() {
-            simulation
-                .get_machine(voter)
-                .link_faults
-                .lost_certificate_slot = Some(PAYMENT_SLOT);
-        }
+        self.drop_table_certificates();
         self.send_fixed_forward(300_000, Resolution::Fulfill);
         self.wait_until(async || {
             let is_certified =
@@ -241,6 +242,25 @@ impl System {
             (!is_certified).then(|| format!("the table has no step after {sealed_sequence}"))
         })
         .await?;
+        self.replace_lost_device().await?;
+        self.wait_until_settled().await?;
+        self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
+            .await
+    }
+
+    fn drop_table_certificates(&self) {
+        let simulation = &self.simulation;
+        for voter in simulation.plan.list_voters() {
+            simulation
+                .get_machine(voter)
+                .link_faults
+                .lost_certificate_slot = Some(PAYMENT_SLOT);
+        }
+    }
+
+    /// Crashes the node, and replaces the last device in a rotation that drains the standby's log.
+    async fn replace_lost_device(&self) -> Result<(), Violation> {
+        let simulation = &self.simulation;
         self.nodes.crash_all_nodes();
         (simulation.plan.list_voters()).for_each(|voter| simulation.repair_voter(voter));
         let lost_device = simulation.plan.get_last_device();
@@ -251,9 +271,47 @@ impl System {
         self.move_all_peers(1);
         self.attempt_rotation().await?;
         simulation.repair_voter(lost_device);
-        self.wait_until_settled().await?;
-        self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
-            .await
+        Ok(())
+    }
+
+    async fn rotate_after_hidden_payment_record(&self) -> Result<(), Violation> {
+        let send_payment = async |payment_id| {
+            let instruction = Instruction {
+                payment_id,
+                resolution: Resolution::Fulfill,
+            };
+            let request = Request::Pay(PayRequest {
+                peer_id: self.peers.seed.derive_node_id(0).to_compressed(),
+                payment_hash: compute_payment_hash(&self.peers.seed.derive_preimage(payment_id)),
+                amount_msat: 10_000_000,
+                payload: instruction.to_payload(),
+                approval: Vec::new(),
+                ignores_old_payments: false,
+            });
+            self.nodes.call::<PaymentReceipt>(0, request).await
+        };
+        let build_violation = |error| Property::Execution.build_violation(error);
+        let [first_id, hidden_id, last_id] = [(); 3].map(|()| self.add_payment(None).id);
+        send_payment(first_id).await.map_err(build_violation)?;
+        sleep(SETTLING_TIME).await;
+        self.drop_table_certificates();
+        // The command gets no answer, because the table takes no further step.
+        send_payment(hidden_id).await.ok();
+        let is_paid = self.get_change(hidden_id, Side::Remote) == Some(HtlcChange::Fulfilled);
+        self.replace_lost_device().await?;
+        sleep(SETTLING_TIME).await;
+        self.nodes.crash_all_nodes();
+        self.simulation.advance_clocks(26 * 3600);
+        self.simulation.ledger.mine(1);
+        self.nodes.start_node(1).await?;
+        sleep(SETTLING_TIME).await;
+        // This payment's step removes the lapsed charge.
+        send_payment(last_id).await.map_err(build_violation)?;
+        let result = send_payment(hidden_id).await;
+        Property::Execution.require(
+            !(is_paid && result.is_ok_and(|receipt| receipt.attempt_count > 0)),
+            format_args!("payment {hidden_id} is paid twice"),
+        )
     }
 
     async fn fail_over_during_opening(

@@ -135,7 +135,7 @@ impl System {
         self.simulation.choose(&channels)
     }
 
-    fn add_payment(&self, holding_channel: Option<OpenChannel>) -> SentPayment {
+    pub fn add_payment(&self, holding_channel: Option<OpenChannel>) -> SentPayment {
         let mut payments = self.payments.borrow_mut();
         let payment = SentPayment {
             id: payments.len() as u64,

@@ -58,6 +58,12 @@ fn next_roster_replaces_a_hidden_table_step() {
 }
 
 #[test]
+#[should_panic(expected = "needs the void step")]
+fn rotation_keeps_the_record_of_an_offered_part() {
+    check_run(DirectedRun::RotationAfterHiddenPaymentRecord);
+}
+
+#[test]
 fn htlc_right_after_a_start_is_resolved_without_a_close_or_a_loss() {
     check_run(DirectedRun::HtlcAfterStart);
 }

@@ -1,4 +1,4 @@
-# A close waited for a split in its last blocks
+# A close waits for a split in its last blocks (open)
 
 **Found by** a model-run test of [an earlier fix](split_before_close.md), which had caused it.
 
@@ -6,8 +6,7 @@
 
 **Cause.** The wait ignored the deadline, and each bump of the split renewed it.
 
-**Fix.** A close in its last three blocks does not wait.
+**Failed attempt** (41032157, undone). A close in its last three blocks did not wait. But a hostile node chooses its decoy's expiry, so it could always skip the split and steal a forward:
+`forward_is_claimed_beside_a_capped_close_if_allowances_prevent_the_split` failed, and a model-run test showed it on the real programs. This bug needs watchtowers that are down from the deposit on.
 
-**Cost.** By reading, such a close can hold an unsplit output, as every close could before the split existed.
-
-**Test.** `onchain/split_delays_close_past_deadline`. CI does not run its `--understated` form, which also passes.
+**Test.** `onchain/split_delays_close_past_deadline` is expected to fail.

@@ -674,7 +674,9 @@ A later row overrides an earlier one, and the README's known issues override bot
 | receipts | paused_device_reveals_unused_preimage | four reports cannot show that no mark exists | open | No fix tried. `node/paused_device_reveals_unused_preimage` is expected to fail. |
 | receipts | interleaved_refusal_after_paid_part | an unrelated refusal loses the earlier part | open | No fix tried. `gateway/interleaved_refusal_after_paid_part` is expected to fail. |
 | connectors | find | a confirming funding is refused | fixed | `gateway/confirming_funding_is_refused`. |
-| fees | find | a close waits for a split past its deadline | fixed | `onchain/split_delays_close_past_deadline`. |
+| fees | find | a close waits for a split past its deadline | open | One fix was undone. Expected failure: `onchain/split_delays_close_past_deadline`. |
 | fees | find | a pending split loses a small forward in a recovery | open | No fix was tried. Expected failure: `operator/pending_split_loses_forward_in_recovery`. |
 | recovery | find | `--drain-early` misjudges HTLCs | open | No fix was tried. Three expected failures; see early_payout_misjudges_htlcs.md. |
 | receipts | find | a recovery marks a claim that bitcoind rejects | open | No fix was tried. Expected failure: `node/rejected_claim_reveals_unpaid_preimage`. |
+| receipts | find | the node's second read reveals a preimage | open | No fix was tried; see second_read_reveals_preimage.md. |
+| rotation | seed 305741 | a rotation voids a payment's record | open | Seen only in the simulation. Expected failure: `rotation_keeps_the_record_of_an_offered_part`. |

@@ -13,6 +13,7 @@ import reserve_scenario
 from onchain_harness import WATCHTOWER_NAMES, run_check
 from reserve_scenario import Forward, check_all_claimed
 
+EXPECTED_FAILURE = r"unclaimed at expiry: \[300000\]"
 RESTART_BLOCKS, MINING_SAT_PER_VB = (5, 140) if "--understated" in sys.argv else (2, 100)
 
 

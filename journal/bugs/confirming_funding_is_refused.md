@@ -1,11 +1,11 @@
-# `BroadcastFunding` refused a funding that had just confirmed
+# `BroadcastFunding` refused a funding that confirmed during the call
 
-**Found by** a model-run test of [an earlier fix](refused_broadcast_keeps_charge.md), which had caused it.
+A model-run test of the gateway found it. The call returned FAILED_PRECONDITION, "Transaction not in mempool", for a funded channel.
 
-**Symptom.** The funding's block arrived during the call, which returned `FAILED_PRECONDITION` for a spent input. A caller could take that for a double spend.
+**Cause.** The call reads the mempool twice, and every ledger error but a lost connection counted as final.
 
-**Cause.** The test for spent inputs also matched the funding's own spend.
+**Fix.** In the node and the gateway, only the rejection of a transaction is final. Once the mempool has the funding, any failure of its fee bump is UNAVAILABLE.
 
-**Fix.** After an error, the gateway looks for the funding output again. The node only repeats the call after an error.
+**Cost.** None.
 
-**Test.** `gateway/confirming_funding_is_refused`.
+**Test.** `regressions/cases/gateway/confirming_funding_is_refused.py`.

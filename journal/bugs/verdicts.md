@@ -673,7 +673,7 @@ A later row overrides an earlier one, and the README's known issues override bot
 | receipts | recovery_reveals_marked_preimage | a recovery claims after a timeout | open | A revert was rejected by reading, because it restores a worse loss. `node/recovery_reveals_marked_preimage` is expected to fail. |
 | receipts | paused_device_reveals_unused_preimage | four reports cannot show that no mark exists | open | No fix tried. `node/paused_device_reveals_unused_preimage` is expected to fail. |
 | receipts | interleaved_refusal_after_paid_part | an unrelated refusal loses the earlier part | open | No fix tried. `gateway/interleaved_refusal_after_paid_part` is expected to fail. |
-| connectors | find | a confirming funding is refused | fixed | `gateway/confirming_funding_is_refused`. |
+| connectors | find | a confirming funding is refused | fixed | `gateway/funding_confirms_during_input_check`. |
 | fees | find | a close waits for a split past its deadline | open | One fix was undone. Expected failure: `onchain/split_delays_close_past_deadline`. |
 | fees | find | a pending split loses a small forward in a recovery | open | No fix was tried. Expected failure: `operator/pending_split_loses_forward_in_recovery`. |
 | recovery | find | `--drain-early` misjudges HTLCs | open | No fix was tried. Three expected failures; see early_payout_misjudges_htlcs.md. |

@@ -1,36 +1,32 @@
-"""A BroadcastFunding during which the funding confirms must not return FAILED_PRECONDITION.
+"""BroadcastFunding must not return FAILED_PRECONDITION if a block confirms the funding during the call.
 
-The gateway's bitcoind answers gettxspendingprevout 1 s late, and a block arrives meanwhile. --control: no block.
+`getrawtransaction` takes 1 s, which widens the interval between two reads. The control mines after the call.
 """
 
-import time
+import threading
 
+from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
-from ledger_faults import FaultyLedger
-from onchain_harness import RestartableCluster
-from unfunded_channel import UnfundedChannel
+from peer import NODE
 
 
-def check_broadcast():
+def check_funding():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
-        ledger = FaultyLedger(cluster, "node")
         gateway = cluster.start_gateway()
-        channel = UnfundedChannel(cluster)
-        cluster.call_gateway("ListOutputs")
-        request = dict(slot=channel.slot, **channel.funding_terms)
-        cluster.call_gateway("BroadcastFunding", **request)
+        # Leaves the broadcast of the funding transaction to BroadcastFunding.
+        cluster.broadcast_transaction = lambda transaction: None
+        channel = GatewayChannel(cluster, NODE, is_activated=False)
+        channel.call_slot("BroadcastFunding", **channel.funding_terms)
+        cluster.call_ledger("simsetbehavior", {"delays_ms": {"getrawtransaction": 1_000}})
+        miner = threading.Timer(5 if IS_CONTROL else 0.5, cluster.call_ledger, ("simmine", 1))
+        miner.start()
+        status, response = gateway.call_once("BroadcastFunding", slot=channel.slot, **channel.funding_terms)
+        miner.join()
+        return (
+            status in ("OK", "UNAVAILABLE"),
+            "OK or UNAVAILABLE",
+            status if status == "OK" else f"{status} ({response})",
+        )
 
-        def delay_call(call, forward_call):
-            if call["method"] == "gettxspendingprevout":
-                ledger.intercept_call = None
-                if not IS_CONTROL:
-                    cluster.call_ledger("simmine", 1)
-                time.sleep(1)
 
-        ledger.intercept_call = delay_call
-        status, detail = gateway.call_once("BroadcastFunding", **request)
-        return status in ("OK", "UNAVAILABLE"), "OK or UNAVAILABLE", f"{status} ({detail})"
-
-
-run_check(check_broadcast)
+run_check(check_funding)

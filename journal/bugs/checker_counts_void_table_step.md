@@ -10,7 +10,7 @@
 - A signature or an offer takes K devices, and a certificate or attached checks take an update quorum. With K-1 faulty voters, including the replaced ones, each has an honest continuing voter. If that used the state, its seal has it, so the seals differ or the state is carried.
 - A void release leaves an entry in place, which only refuses more. A void preimage leaves the part's record, so `pay` answers that the hash may be paid.
 - No voter checks a payment's record. An approved part's record is in the step of its route, and with the default `allowance_slot` any other precedes its charge on the same slot.
-- With another `allowance_slot`, that argument fails for the record of an unapproved part: [an open bug](rotation_voids_payment_record.md), which the checker reports.
+- With another `allowance_slot`, that argument fails for the record of an unapproved part: [a bug, since fixed](rotation_voids_payment_record.md), which the checker reports.
 
 **Fix.** At a rotation the checker drops the decisions and certificates beyond the new step limits. It first requires that the slot has no channel, that no continuing voter's disk has such a state,
 and that no certified approved part, and no honest device's signature on an offer or a funding, needs an entry that only such a state has. Only the check of the disks covers write-offs and received payments.

@@ -1,4 +1,4 @@
-# A rotation can void the record of a paid part (open)
+# A rotation can void the record of a paid part
 
 **Found by** a model-run attempt to refute [the rule that voids a table's step](table_step_blocks_rotation.md).
 
@@ -13,6 +13,6 @@
 
 **Not shown** on the real programs. The simulation drops single messages. A real link is ordered, and by reading it resends a lost certificate within about 50 ms of a reconnection.
 
-**Possible fix**, not tried: offer a part only after an update quorum has acknowledged the certificate of its record.
+**Fix.** The node offers a part only after an update quorum has stored the certificate of its record, and cancels the part if that times out. It costs each part one round.
 
-**Test.** `rotation_keeps_the_record_of_an_offered_part`, an expected failure. The checker stops it at the rotation. Without that check, each of 8 seeds went on to the second payment.
+**Test.** `rotation_keeps_the_record_of_an_offered_part`. Without the fix, the checker stops it at the rotation. Without that check, each of 8 seeds went on to the second payment.

@@ -679,4 +679,4 @@ A later row overrides an earlier one, and the README's known issues override bot
 | recovery | find | `--drain-early` misjudges HTLCs | open | No fix was tried. Three expected failures; see early_payout_misjudges_htlcs.md. |
 | receipts | find | a recovery marks a claim that bitcoind rejects | open | No fix was tried. Expected failure: `node/rejected_claim_reveals_unpaid_preimage`. |
 | receipts | find | the node's second read reveals a preimage | open | No fix was tried; see second_read_reveals_preimage.md. |
-| rotation | seed 305741 | a rotation voids a payment's record | open | Seen only in the simulation. Expected failure: `rotation_keeps_the_record_of_an_offered_part`. |
+| rotation | seed 305741 | a rotation voids a payment's record | fixed | Seen only in the simulation. Test: `rotation_keeps_the_record_of_an_offered_part`. |

@@ -552,7 +552,7 @@ async fn send_part(
         cltv_expiry,
     };
     let payment_hash = request.payment_hash;
-    let offer = Offer {
+    let mut offer = Offer {
         route,
         backing,
         payment_hash,
@@ -582,6 +582,11 @@ async fn send_part(
         node.payment_history.record_outcome(&offer, outcome).await;
         channel.drop_ticket(route.ticket);
         return Err(error.into());
+    }
+    // No voter checks the record, and a rotation can void a certificate that only this process has.
+    if let Err(error) = node.client.store_state_on_quorum(PAYMENT_SLOT).await {
+        tracing::warn!(route.slot, %error, "cancelling a part whose record the voters may lack");
+        offer.payload = None;
     }
     finish_part(node, channel, offer, node.payments.register_waiter(&route)).await
 }

@@ -15,6 +15,7 @@ pub(crate) mod precheck;
 mod promise_tally;
 pub(crate) mod proposer;
 mod rate;
+mod replication;
 pub(crate) mod request;
 mod resumption;
 mod standby;

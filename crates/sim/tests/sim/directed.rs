@@ -58,7 +58,6 @@ fn next_roster_replaces_a_hidden_table_step() {
 }
 
 #[test]
-#[should_panic(expected = "needs the void step")]
 fn rotation_keeps_the_record_of_an_offered_part() {
     check_run(DirectedRun::RotationAfterHiddenPaymentRecord);
 }

@@ -1,0 +1,19 @@
+//! Stores a certificate on the voters before its use.
+
+use std::sync::Arc;
+
+use lnquorum_protocol::{Request, Slot};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+
+impl Client {
+    /// Waits until an update quorum has durably stored the latest certified state of `slot`, or a
+    /// later one. [`Self::submit`] only queues the certificate, which a crash can then lose. Call this
+    /// before an action that depends on the state and that no voter checks against it.
+    pub async fn store_state_on_quorum(&self, slot: Slot) -> Result<()> {
+        let certified = (self.get_certified(slot)).ok_or(ClientError::UnknownSlot(slot))?;
+        let request = Request::Commit(Arc::new(certified.certificate.clone()));
+        (self.record_on_quorum(request, "an update quorum to store a certificate")).await
+    }
+}

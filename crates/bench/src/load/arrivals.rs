@@ -1,5 +1,6 @@
-//! When forwards start, and on which channels.
+//! When forwards start, on which channels, and with which amounts.
 
+use std::f64::consts::TAU;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -63,6 +64,16 @@ impl Iterator for PoissonStarts {
         }
         None
     }
+}
+
+/// Draws the amount of a forward. It leaves `rng` unchanged if all amounts are equal.
+pub fn draw_amount_sat(traffic: &Traffic, rng: &mut StdRng) -> u64 {
+    if traffic.htlc_sigma == 0.0 {
+        return traffic.htlc_sat;
+    }
+    // The Box-Muller transform.
+    let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
+    traffic.compute_amount_sat(radius * (TAU * rng.random::<f64>()).cos())
 }
 
 /// A Zipf distribution over the open channels. Channel 0 has rank 1.
@@ -162,6 +173,20 @@ mod tests {
         assert!((900..1100).contains(&counts[0]), "{counts:?}");
         assert!((9700..10300).contains(&counts[1]), "{counts:?}");
         assert_eq!(counts[2], 0);
+    }
+
+    #[test]
+    fn amounts_are_log_normal() {
+        let text = include_str!("../../../../workloads/mixed_amounts.toml");
+        let traffic = Workload::parse_toml(text).unwrap().traffic;
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut amounts = Vec::from_iter((0..20_000).map(|_| draw_amount_sat(&traffic, &mut rng)));
+        amounts.sort_unstable();
+        // The quantiles at -1, 0 and 1 standard deviations.
+        for (index, expected_sat) in [(3173, 11_036), (10_000, 30_000), (16_827, 81_548)] {
+            assert!(amounts[index].abs_diff(expected_sat) < expected_sat / 25);
+        }
+        assert!(amounts[19_999] <= traffic.compute_max_amount_sat());
     }
 
     #[test]

@@ -6,10 +6,10 @@ use lnquorum_channel::{Side, wire::ChannelId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::arrivals::ChannelDistribution;
+use super::arrivals::{ChannelDistribution, draw_amount_sat};
 use super::history::{INCOMING_ADD, INCOMING_REMOVAL, OUTGOING_ADD, OUTGOING_REMOVAL};
 use super::{ChannelHistory, ChannelPlan, Commit, ForwardRecord, History};
-use crate::workload::Workload;
+use crate::workload::{Traffic, Workload};
 use lnquorum_testkit::clock::Timestamp;
 use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, Command, Forward, HtlcChange, Payment, Resolution,
@@ -28,8 +28,9 @@ pub struct LoadGenerator {
     channels: Vec<ChannelLoad>,
     distribution: ChannelDistribution,
     rng: StdRng,
+    traffic: Traffic,
+    /// The amount of an untimed forward.
     htlc_msat: u64,
-    failed_forward_fraction: f64,
     height: u32,
     /// Forwards from which further events are expected.
     active_payment_ids: BTreeSet<u64>,
@@ -40,9 +41,9 @@ pub struct LoadGenerator {
 /// One channel's HTLC slots and liquidity, as the generator has allocated them.
 struct ChannelLoad {
     id: ChannelId,
-    liquidity_htlc_count: u64,
-    /// HTLCs that the peer will have gained, net, once all started forwards have ended.
-    peer_surplus_count: i64,
+    liquidity_sat: u64,
+    /// What the peer will have gained, net, once all started forwards have ended.
+    peer_surplus_msat: i64,
     incoming: Direction,
     outgoing: Direction,
     held_payment_ids: Vec<u64>,
@@ -54,19 +55,23 @@ struct ChannelLoad {
 struct Direction {
     slot_count: u32,
     used_slot_count: u32,
-    /// HTLCs that the offerer can still afford.
-    affordable_count: i64,
+    /// What the offerer can still afford.
+    affordable_msat: i64,
 }
 
 impl Direction {
-    fn has_capacity(self) -> bool {
-        self.used_slot_count < self.slot_count && self.affordable_count > 0
+    fn can_afford(self, amount_msat: u64) -> bool {
+        self.affordable_msat >= amount_msat as i64
+    }
+
+    fn has_capacity(self, amount_msat: u64) -> bool {
+        self.used_slot_count < self.slot_count && self.can_afford(amount_msat)
     }
 }
 
 impl ChannelLoad {
     fn get_imbalance(&self) -> f64 {
-        self.peer_surplus_count as f64 / self.liquidity_htlc_count as f64
+        self.peer_surplus_msat as f64 / self.liquidity_sat as f64
     }
 }
 
@@ -78,12 +83,12 @@ impl LoadGenerator {
             let direction = Direction {
                 slot_count,
                 used_slot_count: 0,
-                affordable_count: plan.liquidity_htlc_count as i64,
+                affordable_msat: plan.liquidity_sat as i64 * 1000,
             };
             ChannelLoad {
                 id: ChannelId::ALL,
-                liquidity_htlc_count: plan.liquidity_htlc_count,
-                peer_surplus_count: 0,
+                liquidity_sat: plan.liquidity_sat,
+                peer_surplus_msat: 0,
                 incoming: direction,
                 outgoing: direction,
                 held_payment_ids: Vec::new(),
@@ -103,7 +108,7 @@ impl LoadGenerator {
             // The arrival times use `seed` itself.
             rng: StdRng::seed_from_u64(!workload.seed),
             htlc_msat: workload.traffic.htlc_sat * 1000,
-            failed_forward_fraction: workload.traffic.failed_forward_fraction,
+            traffic: workload.traffic.clone(),
             height: 0,
             active_payment_ids: BTreeSet::new(),
             released_count: 0,
@@ -152,14 +157,14 @@ impl LoadGenerator {
         } else {
             (second, first)
         };
-        let is_failed = self.rng.random_bool(self.failed_forward_fraction);
+        let is_failed = self.rng.random_bool(self.traffic.failed_forward_fraction);
         let resolution = if is_failed {
             Resolution::Fail
         } else {
             Resolution::Fulfill
         };
-        let payment_id =
-            self.record_forward(Some(scheduled_at), channels, self.htlc_msat, resolution);
+        let amount_msat = draw_amount_sat(&self.traffic, &mut self.rng) * 1000;
+        let payment_id = self.record_forward(Some(scheduled_at), channels, amount_msat, resolution);
         self.shift_surplus(payment_id, 1);
         self.admit_forward(payment_id);
         self.free_slots(first);
@@ -231,8 +236,8 @@ impl LoadGenerator {
     pub fn has_liquidity(&self, channel: u32) -> (bool, bool) {
         let load = &self.channels[channel as usize];
         (
-            load.incoming.affordable_count > 0,
-            load.outgoing.affordable_count > 0,
+            load.incoming.can_afford(self.htlc_msat),
+            load.outgoing.can_afford(self.htlc_msat),
         )
     }
 
@@ -346,8 +351,9 @@ impl LoadGenerator {
     fn shift_surplus(&mut self, payment_id: u64, sign: i64) {
         let forward = &self.history.forwards[payment_id as usize];
         if forward.scheduled_at.is_some() && forward.resolution == Resolution::Fulfill {
-            self.channels[forward.incoming_channel as usize].peer_surplus_count -= sign;
-            self.channels[forward.outgoing_channel as usize].peer_surplus_count += sign;
+            let shift_msat = sign * forward.amount_msat as i64;
+            self.channels[forward.incoming_channel as usize].peer_surplus_msat -= shift_msat;
+            self.channels[forward.outgoing_channel as usize].peer_surplus_msat += shift_msat;
         }
     }
 
@@ -358,11 +364,17 @@ impl LoadGenerator {
             forward.incoming_channel as usize,
             forward.outgoing_channel as usize,
         );
-        if !self.channels[incoming].incoming.has_capacity() {
+        if !self.channels[incoming]
+            .incoming
+            .has_capacity(forward.amount_msat)
+        {
             self.channels[incoming]
                 .waiting_payment_ids
                 .push_back(payment_id);
-        } else if !self.channels[outgoing].outgoing.has_capacity() {
+        } else if !self.channels[outgoing]
+            .outgoing
+            .has_capacity(forward.amount_msat)
+        {
             self.channels[outgoing]
                 .waiting_payment_ids
                 .push_back(payment_id);
@@ -379,7 +391,7 @@ impl LoadGenerator {
         );
         let allocate = |direction: &mut Direction| {
             direction.used_slot_count += 1;
-            direction.affordable_count -= 1;
+            direction.affordable_msat -= forward.amount_msat as i64;
         };
         allocate(&mut self.channels[incoming].incoming);
         allocate(&mut self.channels[outgoing].outgoing);
@@ -409,16 +421,16 @@ impl LoadGenerator {
         );
         self.channels[incoming].incoming.used_slot_count -= 1;
         self.channels[outgoing].outgoing.used_slot_count -= 1;
-        // A transfer establishes the planned balances, which `affordable_count` already assumes.
-        let is_moved =
-            forward.get_fulfillments().0 == Some(true) && forward.amount_msat == self.htlc_msat;
+        // A transfer establishes the planned balances, which `affordable_msat` already assumes.
+        let is_transfer = forward.scheduled_at.is_none() && forward.amount_msat != self.htlc_msat;
+        let is_moved = forward.get_fulfillments().0 == Some(true) && !is_transfer;
         let (peer_paid, node_paid) = if is_moved {
             (outgoing, incoming)
         } else {
             (incoming, outgoing)
         };
-        self.channels[peer_paid].incoming.affordable_count += 1;
-        self.channels[node_paid].outgoing.affordable_count += 1;
+        self.channels[peer_paid].incoming.affordable_msat += forward.amount_msat as i64;
+        self.channels[node_paid].outgoing.affordable_msat += forward.amount_msat as i64;
         if !is_moved {
             self.shift_surplus(payment_id, -1);
         }
@@ -515,7 +527,12 @@ mod tests {
 
     #[test]
     fn forwards_keep_balances_within_the_liquidity() {
-        let (mut generator, plans) = build_generator("failed_forward_fraction = 0.3");
+        check_balances("failed_forward_fraction = 0.3");
+        check_balances("htlc_sat = 30000\nhtlc_sigma = 1");
+    }
+
+    fn check_balances(traffic: &str) {
+        let (mut generator, plans) = build_generator(traffic);
         for _ in 0..20_000 {
             generator.start_forward(Timestamp::default());
             assert_eq!(run_commands(&mut generator), 1);
@@ -526,7 +543,7 @@ mod tests {
             .iter()
             .zip(plans)
         {
-            assert!(change_msat.unsigned_abs() < plan.liquidity_htlc_count * generator.htlc_msat);
+            assert!(change_msat.unsigned_abs() < plan.liquidity_sat * 1000);
         }
     }
 

@@ -18,8 +18,10 @@ pub struct ChannelPlan {
     pub node_sat: u64,
     /// The peer's balance, including what it needs for the commitment fee.
     pub peer_sat: u64,
-    /// HTLCs that each side can afford, held ones included.
+    /// HTLCs of the mean amount that each side can afford, held ones included.
     pub liquidity_htlc_count: u64,
+    /// The total of the HTLCs that each side can afford.
+    pub liquidity_sat: u64,
     /// HTLCs to hold, both directions in total.
     pub held_htlc_count: u32,
 }
@@ -45,11 +47,15 @@ pub fn plan_channels(workload: &Workload, min_node_total_sat: u64) -> Vec<Channe
             let liquidity_htlc_count = MIN_LIQUIDITY_HTLC_COUNT
                 + window_count as u64
                 + u64::from(held_htlc_count.div_ceil(2));
-            let liquidity_sat = liquidity_htlc_count * traffic.htlc_sat;
+            let mean_sat = traffic.compute_mean_amount_sat();
+            // A side can afford the largest amount even after it has paid one.
+            let liquidity_sat =
+                liquidity_htlc_count * mean_sat + 2 * (traffic.compute_max_amount_sat() - mean_sat);
             ChannelPlan {
                 node_sat: liquidity_sat,
                 peer_sat: liquidity_sat,
                 liquidity_htlc_count,
+                liquidity_sat,
                 held_htlc_count,
             }
         })

@@ -25,12 +25,15 @@ impl DeploymentLimits {
     /// Returns the least limits, no lower than the defaults, that admit the load of `workload`.
     pub fn for_workload(workload: &Workload, plans: &[ChannelPlan]) -> Self {
         let (traffic, mut limits) = (&workload.traffic, Self::default());
+        if traffic.keeps_default_limits {
+            return limits;
+        }
         let burst_rates = traffic.bursts.iter().map(|burst| burst.updates_per_s);
         let in_flight_count = burst_rates.fold(traffic.updates_per_s, f64::max) * IN_FLIGHT_TIME_S
             / ARRIVALS_PER_FORWARD as f64;
 
         let forward_count = plan_held_forwards(plans).len() as u64 + in_flight_count as u64;
-        let reserve_sat = RESERVE_FACTOR * forward_count * traffic.htlc_sat;
+        let reserve_sat = RESERVE_FACTOR * forward_count * traffic.compute_mean_amount_sat();
         limits.policy.fee_reserve_sat = limits.policy.fee_reserve_sat.max(reserve_sat);
 
         let distribution = ChannelDistribution::new(workload.channel_count, traffic.zipf_exponent);

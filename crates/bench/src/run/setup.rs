@@ -26,6 +26,8 @@ const MAX_CORE_COUNT: usize = 32;
 const FORWARD_WINDOW_DIVISOR: usize = 6;
 /// The node funds this many channels; peers fund the others and push the node's balance.
 const MAX_NODE_FUNDED_COUNT: u32 = 4;
+/// The default fee reserve backs one transfer of this amount to each of those channels.
+const MAX_TRANSFER_SAT: u64 = 250_000;
 const MAX_ATTEMPT_COUNT: usize = 8;
 const WALLET_OUTPUT_SAT: u64 = 200_000;
 const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
@@ -101,10 +103,17 @@ impl Setup<'_> {
         let height = self.ledger.get_rpc().get_tip().await?.height;
         self.session.generator.set_height(height);
         let plans = self.plans;
-        self.commit_forwards(self.list_transfers(), |generator, channels| {
-            generator.start_transfer(channels, plans[channels.1 as usize].peer_sat * 1000);
-        })
-        .await?;
+        let transfers = self.list_transfers();
+        let get_total_sat = |(_, channel): (u32, u32)| plans[channel as usize].peer_sat;
+        let max_total_sat = transfers.iter().copied().map(get_total_sat).max();
+        let part_count = max_total_sat.unwrap_or(0).div_ceil(MAX_TRANSFER_SAT);
+        for part_index in 0..part_count {
+            self.commit_forwards(transfers.clone(), |generator, channels| {
+                let amount_sat = (get_total_sat(channels) + part_index) / part_count;
+                generator.start_transfer(channels, amount_sat * 1000);
+            })
+            .await?;
+        }
         self.commit_forwards(plan_held_forwards(plans), LoadGenerator::start_held_forward)
             .await?;
         for channel in 0..self.workload.channel_count {

@@ -21,6 +21,10 @@ const MAX_DELAY_MS: f64 = 60_000.0;
 /// A handshake must end within the timeouts of both parties.
 const MAX_PEER_ROUND_TRIP_MS: f64 = 2000.0;
 const MAX_UPDATES_PER_S: f64 = 1_000_000.0;
+const MAX_HTLC_SAT: u64 = 10_000_000;
+const MAX_HTLC_SIGMA: f64 = 3.0;
+/// Drawn amounts are capped at this many standard deviations, which one in 30,000 exceeds.
+const MAX_AMOUNT_DEVIATIONS: f64 = 4.0;
 
 /// Why a workload file cannot be run.
 #[derive(Debug, thiserror::Error)]
@@ -87,9 +91,15 @@ pub struct Traffic {
     pub pending_htlcs: u32,
     /// Replaces `pending_htlcs` on channel 0.
     pub busiest_pending_htlcs: Option<u32>,
-    /// Amount of each HTLC.
+    /// Amount of each HTLC, or the median amount if `htlc_sigma` is positive.
     #[serde(default = "get_default_htlc_sat")]
     pub htlc_sat: u64,
+    /// Standard deviation of the natural logarithm of each new forward's amount.
+    #[serde(default)]
+    pub htlc_sigma: f64,
+    /// Whether the set-up leaves every limit, including `fee_reserve_sat`, at its default.
+    #[serde(default)]
+    pub keeps_default_limits: bool,
     /// Peer secrets stored per channel before the load.
     #[serde(default)]
     pub preloaded_secrets: u64,
@@ -260,6 +270,23 @@ impl Workload {
 }
 
 impl Traffic {
+    /// Returns the amount whose logarithm is `deviations` standard deviations above that of `htlc_sat`,
+    /// within the range of `htlc_sat`.
+    pub fn compute_amount_sat(&self, deviations: f64) -> u64 {
+        let factor = (self.htlc_sigma * deviations.min(MAX_AMOUNT_DEVIATIONS)).exp();
+        ((self.htlc_sat as f64 * factor) as u64).clamp(DUST_LIMIT_SAT, MAX_HTLC_SAT)
+    }
+
+    /// Returns about the mean amount of a forward.
+    pub fn compute_mean_amount_sat(&self) -> u64 {
+        self.compute_amount_sat(self.htlc_sigma / 2.0)
+    }
+
+    /// Returns the largest amount of a forward.
+    pub fn compute_max_amount_sat(&self) -> u64 {
+        self.compute_amount_sat(MAX_AMOUNT_DEVIATIONS)
+    }
+
     fn validate_values(&self) -> Result<(), String> {
         let max_pending = 2 * MAX_HTLC_COUNT_PER_DIRECTION;
         check_range(
@@ -281,8 +308,9 @@ impl Traffic {
             "traffic.htlc_sat",
             self.htlc_sat,
             DUST_LIMIT_SAT,
-            10_000_000,
+            MAX_HTLC_SAT,
         )?;
+        check_range("traffic.htlc_sigma", self.htlc_sigma, 0.0, MAX_HTLC_SIGMA)?;
         check_range(
             "traffic.preloaded_secrets",
             self.preloaded_secrets,

@@ -38,6 +38,7 @@ fn errors_name_the_key() {
     for (suffix, expected) in [
         ("htlc_sats = 5".to_owned(), "unknown field `htlc_sats`"),
         ("htlc_sat = 5".to_owned(), "traffic.htlc_sat is 5"),
+        ("htlc_sigma = -1".to_owned(), "traffic.htlc_sigma is -1"),
         (
             "failed_forward_fraction = nan".to_owned(),
             "failed_forward_fraction is NaN",

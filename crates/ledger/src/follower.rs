@@ -8,7 +8,6 @@ use std::{
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, TxOut};
 use lnquorum_protocol::Cluster;
-use lnquorum_protocol::ledger::MAX_LISTED_OUTPUT_COUNT;
 use lnquorum_protocol::spend::{Account, WalletInput};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -222,13 +221,6 @@ impl Follower {
             .collect()
     }
 
-    /// Returns the depth of the confirmed spend of `outpoint`, an output of a tracked script. The
-    /// index forgets a spend once it is too deep for a reorganization.
-    pub fn get_wallet_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
-        let state = self.shared.state.read();
-        Some(state.get_depth(state.index.wallet.get(outpoint)?.spend_height?))
-    }
-
     /// Adds those of the untrusted `outpoints` that the server shows as unspent outputs of a tracked
     /// script, before the wallet scan has ended. It skips an outpoint if a block arrives meanwhile.
     pub async fn import_wallet_outputs(&self, outpoints: &[OutPoint]) {
@@ -237,13 +229,8 @@ impl Follower {
 
     /// Returns the confirmed unspent outputs of the tracked `script`, in no particular order.
     pub fn list_wallet_outputs(&self, script: &Script) -> Vec<(OutPoint, Amount)> {
-        let script_index = self.shared.config.find_script(script);
-        let state = self.shared.state.read();
-        let unspent = state.index.wallet.iter().filter(|(_, entry)| {
-            entry.is_spendable(state.height) && Some(entry.script_index) == script_index
-        });
-        unspent
-            .map(|(outpoint, entry)| (*outpoint, entry.value))
+        (self.list_unspent_outputs(script).into_iter())
+            .map(|(input, _)| (input.outpoint, Amount::from_sat(input.value_sat)))
             .collect()
     }
 }
@@ -322,14 +309,24 @@ impl LedgerView for Follower {
         })
     }
 
-    fn list_largest_outputs(&self, script: &Script) -> Vec<WalletInput> {
-        let mut outputs = self.list_wallet_outputs(script);
-        outputs.sort_by_key(|(_, value)| *value);
-        let largest = outputs.into_iter().rev().take(MAX_LISTED_OUTPUT_COUNT);
-        Vec::from_iter(largest.map(|(outpoint, value)| WalletInput {
-            outpoint,
-            value_sat: value.to_sat(),
+    fn list_unspent_outputs(&self, script: &Script) -> Vec<(WalletInput, u32)> {
+        let script_index = self.shared.config.find_script(script);
+        let state = self.shared.state.read();
+        let unspent = state.index.wallet.iter().filter(|(_, entry)| {
+            entry.is_spendable(state.height) && Some(entry.script_index) == script_index
+        });
+        Vec::from_iter(unspent.map(|(&outpoint, entry)| {
+            let input = WalletInput {
+                outpoint,
+                value_sat: entry.value.to_sat(),
+            };
+            (input, state.get_depth(entry.height))
         }))
+    }
+
+    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
+        let state = self.shared.state.read();
+        Some(state.get_depth(state.index.wallet.get(outpoint)?.spend_height?))
     }
 
     fn get_balance_sat(&self, script: &Script) -> u64 {

@@ -153,8 +153,9 @@ pub(crate) fn load_snapshot(shared: &Shared) {
     let Some(path) = &shared.config.index_path else {
         return;
     };
+    let scope = Scope::new(&shared.config);
     let snapshot = match read_snapshot::<Snapshot>(path, FORMAT_VERSION) {
-        Ok(Some(snapshot)) if snapshot.scope == Scope::new(&shared.config) => snapshot,
+        Ok(Some(snapshot)) if scope.extends(&snapshot.scope) => snapshot,
         Ok(_) => return,
         Err(error) => return tracing::warn!(%error, "cannot read the ledger index; rebuilding it"),
     };
@@ -164,7 +165,8 @@ pub(crate) fn load_snapshot(shared: &Shared) {
     let mut state = shared.state.write();
     state.height = snapshot.height;
     state.hashes = snapshot.hashes.into_iter().map(|hash| hash.0).collect();
-    state.wallet_scan_height = snapshot.wallet_scan_height;
+    // An added script needs a scan. The rest is kept, because a pruned ledger cannot supply it again.
+    state.wallet_scan_height = (snapshot.wallet_scan_height).filter(|_| snapshot.scope == scope);
     state.index = snapshot.index.into();
     state.index.update_balances(snapshot.height);
     // Format 3 could end a search before the index had all descendants of its outpoint.
@@ -215,6 +217,12 @@ impl Scope {
             chain_hash: config.chain_hash,
             wallet_scripts: scripts.map(|script| script.to_bytes()).collect(),
         }
+    }
+
+    /// Tells whether `stored` has the same network, and a prefix of the scripts.
+    fn extends(&self, stored: &Self) -> bool {
+        self.chain_hash == stored.chain_hash
+            && self.wallet_scripts.starts_with(&stored.wallet_scripts)
     }
 }
 

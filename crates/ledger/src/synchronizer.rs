@@ -17,6 +17,9 @@ const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const WALLET_SCAN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A deeper reorganization rebuilds the index.
 const MAX_RETAINED_HASH_COUNT: usize = 288;
+/// How long the index keeps a spent output of an account. A budget ends by the depth of such a spend,
+/// also after a long outage.
+const SPEND_RETENTION_BLOCK_COUNT: u32 = 16_384;
 /// An index that is further behind is rebuilt, because the view is stale while it catches up.
 const MAX_CATCH_UP_BLOCK_COUNT: u32 = 4096;
 /// The `CLIENT_VERSION` of Bitcoin Core 29.0, the first release with ephemeral dust.
@@ -103,7 +106,7 @@ impl Synchronizer<'_> {
         state.tip_time_s = tip.time_s;
         state.completed_sync_request_count = request_count;
         if self.has_changes {
-            let final_height = (state.height + 1).saturating_sub(state.hashes.len() as u32);
+            let final_height = state.height.saturating_sub(SPEND_RETENTION_BLOCK_COUNT);
             state.index.prune_wallet(final_height);
         }
         if shared.is_wallet_known(&state)

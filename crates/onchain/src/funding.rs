@@ -106,7 +106,7 @@ impl Wallet {
 
     /// Tells whether the ledger index has a confirmed spend of the wallet's `outpoint`.
     pub fn is_spent_in_block(&self, outpoint: &OutPoint) -> bool {
-        self.follower.get_wallet_spend_depth(outpoint).is_some()
+        self.follower.get_account_spend_depth(outpoint).is_some()
     }
 
     /// Tells whether a complete view of the wallet lacks an input of `plan` as an unspent output.

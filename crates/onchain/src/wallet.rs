@@ -44,7 +44,8 @@ pub struct Wallet {
     pub(super) backend: Arc<dyn Backend>,
     pub(super) follower: Follower,
     coins: Arc<Coins>,
-    reserve_coins: Arc<Coins>,
+    /// In the order of [`Account::ALL`].
+    account_coins: [Arc<Coins>; Account::ALL.len()],
     pub(super) fee_budget: FeeBudget,
     pub(super) fee_locker: FeeLocker,
     pub(super) output_shortage: Mutex<OutputShortage>,
@@ -55,7 +56,7 @@ pub struct Wallet {
 
 impl Wallet {
     pub(super) fn new(backend: Arc<dyn Backend>, follower: Follower) -> Self {
-        let [coins, reserve_coins] = Account::ALL.map(|account| {
+        let account_coins = Account::ALL.map(|account| {
             Coins::new(
                 follower.clone(),
                 backend.get_cluster().get_script(account).clone(),
@@ -64,9 +65,12 @@ impl Wallet {
         Self {
             fee_locker: FeeLocker::new(backend.clone(), follower.clone()),
             backend,
-            coins,
-            fee_budget: FeeBudget::new(reserve_coins.clone(), follower.clone()),
-            reserve_coins,
+            coins: account_coins[Account::Wallet as usize].clone(),
+            fee_budget: FeeBudget::new(
+                account_coins[Account::FeeReserve as usize].clone(),
+                follower.clone(),
+            ),
+            account_coins,
             follower,
             output_shortage: Mutex::default(),
             funding_leases: Mutex::default(),
@@ -86,10 +90,7 @@ impl Wallet {
     }
 
     pub(super) fn get_coins(&self, account: Account) -> &Arc<Coins> {
-        match account {
-            Account::Wallet => &self.coins,
-            Account::FeeReserve => &self.reserve_coins,
-        }
+        &self.account_coins[account as usize]
     }
 
     /// Plans a transaction that pays `funding_outputs` from confirmed outputs, and reserves those

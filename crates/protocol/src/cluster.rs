@@ -65,8 +65,8 @@ pub struct Cluster {
     manifest: Manifest,
     id: Digest,
     quorums: Quorums,
-    wallet_script: ScriptBuf,
-    reserve_script: ScriptBuf,
+    /// In the order of [`Account::ALL`].
+    account_scripts: Vec<ScriptBuf>,
     verifier: AttestationVerifier,
 }
 
@@ -92,8 +92,9 @@ impl Cluster {
         }
         Ok(Self {
             id: manifest.compute_cluster_id(),
-            wallet_script: build_script(&manifest, Account::Wallet)?,
-            reserve_script: build_script(&manifest, Account::FeeReserve)?,
+            account_scripts: (Account::ALL.into_iter())
+                .map(|account| build_script(&manifest, account))
+                .collect::<Result<_, _>>()?,
             manifest,
             quorums,
             verifier: AttestationVerifier::new(VERIFIED_SIGNATURE_CAPACITY),
@@ -132,15 +133,12 @@ impl Cluster {
 
     /// Returns the script of the outputs of `account`.
     pub fn get_script(&self, account: Account) -> &ScriptBuf {
-        match account {
-            Account::Wallet => &self.wallet_script,
-            Account::FeeReserve => &self.reserve_script,
-        }
+        &self.account_scripts[account as usize]
     }
 
     /// Returns the script of the wallet's outputs.
     pub fn wallet_script(&self) -> &ScriptBuf {
-        &self.wallet_script
+        self.get_script(Account::Wallet)
     }
 
     /// Returns the cache of verified signatures.
@@ -240,10 +238,15 @@ impl Cluster {
     }
 }
 
-/// The reserve's tweak is a hash under another tag than BIP 341's, so it commits to no script.
+/// Each tweak of the reserve is a hash under another tag than BIP 341's, so it commits to no script.
 fn get_account_key(manifest: &Manifest, account: Account) -> SigningKey {
-    let merkle_root =
-        (account == Account::FeeReserve).then(|| hash_tagged("lnquorum/fee-reserve/v1", &()));
+    let tag = match account {
+        Account::Wallet => None,
+        Account::FeeReserve => Some("lnquorum/fee-reserve/v1"),
+        Account::FeeOutput => Some("lnquorum/fee-output/v1"),
+        Account::FeeChange => Some("lnquorum/fee-change/v1"),
+    };
+    let merkle_root = tag.map(|tag| hash_tagged(tag, &()));
     SigningKey::new(KeyLabel::Wallet, manifest.wallet_key.public_key())
         .with_taproot_tweak(merkle_root)
 }

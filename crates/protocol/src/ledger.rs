@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Script, Transaction, TxOut};
 
+use crate::spend::WalletInput;
+
 /// Stands in for a missing estimate. The mempool's minimum says nothing about what is mined.
 pub const FALLBACK_FEERATE: FeeRate = FeeRate::from_sat_per_vb_u32(20);
 
@@ -77,9 +79,23 @@ pub trait LedgerView: Send + Sync {
         true
     }
 
-    /// Returns the largest outputs that [`Self::get_balance_sat`] counts, at most [`MAX_LISTED_OUTPUT_COUNT`].
-    fn list_largest_outputs(&self, _script: &Script) -> Vec<crate::spend::WalletInput> {
+    /// Returns the outputs that [`Self::get_balance_sat`] counts, by outpoint, each with its depth.
+    fn list_unspent_outputs(&self, _script: &Script) -> Vec<(WalletInput, u32)> {
         Vec::new()
+    }
+
+    /// Returns the largest outputs that [`Self::get_balance_sat`] counts, at most [`MAX_LISTED_OUTPUT_COUNT`].
+    fn list_largest_outputs(&self, script: &Script) -> Vec<WalletInput> {
+        let mut outputs = self.list_unspent_outputs(script);
+        outputs.sort_by_key(|(input, _)| input.value_sat);
+        let largest = outputs.into_iter().rev().take(MAX_LISTED_OUTPUT_COUNT);
+        largest.map(|(input, _)| input).collect()
+    }
+
+    /// Returns the depth of the confirmed spend of `outpoint`, an output of a tracked script. A view
+    /// may lack a spend from before its first block, and forgets one after several months.
+    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
+        Some(self.get_spend(outpoint)?.depth)
     }
 
     /// Returns the total of the confirmed, unspent outputs that pay `script`, or 0 if the view does

@@ -19,6 +19,7 @@ mod cluster;
 mod decision;
 mod epoch;
 mod fee_lock;
+pub mod fee_outputs;
 mod fee_reserve;
 pub mod history;
 mod invalid_request;

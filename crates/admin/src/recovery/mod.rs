@@ -81,7 +81,7 @@ impl Recovery {
         Self::connect(client, follower, directory.identity.public_identity()).await
     }
 
-    /// Like [`Self::open`], for a `client` with `key`, and a `follower` that tracks both accounts.
+    /// Like [`Self::open`], for a `client` with `key`, and a `follower` that tracks all accounts.
     pub async fn connect(
         client: Client,
         follower: Follower,

@@ -10,7 +10,7 @@ use lnquorum_protocol::spend::Account;
 use super::Recovery;
 
 impl Recovery {
-    /// Lists the confirmed, unspent outputs of both accounts.
+    /// Lists the confirmed, unspent outputs of all accounts.
     pub(super) fn list_account_outpoints(&self) -> BTreeSet<OutPoint> {
         (Account::ALL.into_iter())
             .flat_map(|account| {

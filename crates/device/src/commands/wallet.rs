@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use lnquorum_console::{Operator, follow_wallet, format_address};
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
 
 /// A query on the accounts.
@@ -53,12 +54,16 @@ impl Query {
             Self::Balance(args) => {
                 let operator = Operator::load(&args.dir)?;
                 let follower = follow_wallet(operator.cluster(), operator.ledger()).await?;
-                let script = operator.cluster().get_script(args.get_account());
-                let outputs = follower.list_wallet_outputs(script);
-                println!(
-                    "{}",
-                    outputs.iter().map(|(_, value)| value.to_sat()).sum::<u64>()
-                );
+                let accounts: &[Account] = match args.fee_reserve {
+                    true => &Account::RESERVE,
+                    false => &[Account::Wallet],
+                };
+                let balance_sat: u64 = (accounts.iter())
+                    .map(|&account| {
+                        follower.get_balance_sat(operator.cluster().get_script(account))
+                    })
+                    .sum();
+                println!("{balance_sat}");
             }
             Self::Outputs { dir, json } => print_outputs(&dir, json).await?,
         }
@@ -75,6 +80,8 @@ async fn print_outputs(directory: &Path, is_json: bool) -> anyhow::Result<()> {
     let get_name = |account| match account {
         Account::Wallet => "wallet",
         Account::FeeReserve => "fee_reserve",
+        Account::FeeOutput => "fee_output",
+        Account::FeeChange => "fee_change",
     };
     if is_json {
         let rows = outputs.iter().map(|output| {

@@ -29,7 +29,7 @@ impl Service {
             let funding_txid = funding_txids.get(&output.input.outpoint).copied();
             let list = match output.account {
                 Account::Wallet => &mut response.wallet,
-                Account::FeeReserve => &mut response.fee_reserve,
+                _ => &mut response.fee_reserve,
             };
             list.push(proto::AccountOutput {
                 input: Some(proto::WalletInput {

@@ -164,7 +164,7 @@ impl ChannelTask {
         let min_depth = self.node.client.get_settings().limits.confirmation_depth;
         let mut inputs = self.note.funding_plan.iter().flat_map(|plan| &plan.inputs);
         inputs.any(|input| {
-            self.node.follower.get_wallet_spend_depth(&input.outpoint) >= Some(min_depth)
+            self.node.follower.get_account_spend_depth(&input.outpoint) >= Some(min_depth)
         })
     }
 

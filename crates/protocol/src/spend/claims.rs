@@ -307,7 +307,7 @@ pub(super) fn draft_claims(
     )?;
     let min_change_sat = match request.account {
         Account::Wallet => MIN_EXTRA_CHANGE_SAT,
-        Account::FeeReserve => MIN_RESERVE_CHANGE_SAT,
+        _ => MIN_RESERVE_CHANGE_SAT,
     };
     for &value_sat in &claims.extra_change_sat {
         Rule::ClaimDestination.require_at_least("extra_change_sat", value_sat, min_change_sat)?;

@@ -51,18 +51,32 @@ pub struct SpendRequest {
     pub account: Account,
 }
 
-/// One of the cluster's two scripts.
+/// One of the cluster's scripts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Account {
     /// Receives deposits and sweeps, and pays for channels and fees.
     Wallet,
-    /// Pays only the fees of a watchtower, an approved withdrawal, or a recovery's destination.
+    /// The pool of the fee reserve. Pays only the fees of a watchtower, fee outputs, an approved
+    /// withdrawal, or a recovery's destination.
     FeeReserve,
+    /// The [fee outputs](crate::fee_outputs), each of which pays for the claim of one HTLC.
+    FeeOutput,
+    /// The change of fee outputs in an anchor spend. No budget can name it.
+    FeeChange,
 }
 
 impl Account {
-    /// Both accounts.
-    pub const ALL: [Self; 2] = [Self::Wallet, Self::FeeReserve];
+    /// All accounts.
+    pub const ALL: [Self; 4] = [
+        Self::Wallet,
+        Self::FeeReserve,
+        Self::FeeOutput,
+        Self::FeeChange,
+    ];
+    /// The accounts that make up the fee reserve.
+    pub const RESERVE: [Self; 3] = [Self::FeeReserve, Self::FeeOutput, Self::FeeChange];
+    /// The accounts that a withdrawal can spend.
+    pub const WITHDRAWABLE: [Self; 2] = [Self::Wallet, Self::FeeReserve];
 }
 
 impl std::fmt::Display for Account {
@@ -70,6 +84,8 @@ impl std::fmt::Display for Account {
         formatter.write_str(match self {
             Self::Wallet => "wallet",
             Self::FeeReserve => "fee reserve",
+            Self::FeeOutput => "fee output account",
+            Self::FeeChange => "fee change account",
         })
     }
 }
@@ -259,13 +275,15 @@ impl SpendRequest {
 
     /// A withdrawal has only its approved inputs, so that the node cannot merge the reserve's outputs.
     fn check_account(&self) -> Result<(), Violation> {
+        let is_pool = self.account == Account::FeeReserve;
         let may_spend_reserve = match &self.purpose {
             Purpose::Funding(_)
             | Purpose::FundingBump(_)
             | Purpose::RemoteBalance(_)
             | Purpose::WithdrawalPayout { .. } => false,
-            Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
-            Purpose::Withdrawal(_) | Purpose::Drain(_) | Purpose::ReserveSplit(_) => true,
+            Purpose::Claims(_) => is_pool && !self.wallet_inputs.is_empty(),
+            Purpose::Withdrawal(_) | Purpose::ReserveSplit(_) => is_pool,
+            Purpose::Drain(_) => true,
         };
         Rule::FeeReserve.require(
             self.account == Account::Wallet || may_spend_reserve,

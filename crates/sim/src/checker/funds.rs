@@ -30,7 +30,7 @@ const MAX_CHILD_VSIZE: usize = 1_000;
 pub(crate) struct Funds {
     ledger: Ledger,
     /// The wallet, the fee reserve and the destination of a recovery.
-    scripts: [ScriptBuf; 3],
+    scripts: Vec<ScriptBuf>,
     first_height: u32,
     deposit_sat: Cell<u64>,
     /// Transactions that pay us, and whose fee another party pays.
@@ -71,10 +71,10 @@ impl Simulation {
 
 impl Funds {
     pub fn new(ledger: &Ledger, cluster: &Cluster) -> Self {
-        let [wallet, reserve] = Account::ALL.map(|account| cluster.get_script(account).clone());
+        let accounts = Account::ALL.map(|account| cluster.get_script(account).clone());
         Self {
             ledger: ledger.clone(),
-            scripts: [wallet, reserve, Self::build_recovery_destination()],
+            scripts: [&accounts[..], &[Self::build_recovery_destination()]].concat(),
             first_height: ledger.get_height() + 1,
             deposit_sat: Cell::default(),
             deposit_txids: RefCell::default(),
@@ -95,7 +95,7 @@ impl Funds {
     pub fn deposit_outputs(&self, account: Account, value_sat: u64, count: usize) -> OutPoint {
         let output = TxOut {
             value: Amount::from_sat(value_sat),
-            script_pubkey: self.scripts[usize::from(account == Account::FeeReserve)].clone(),
+            script_pubkey: self.scripts[account as usize].clone(),
         };
         let outpoints = self.ledger.fund(&vec![output; count]);
         let outpoint = outpoints.expect("the faucet covers the deposits")[0];

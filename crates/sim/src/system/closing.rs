@@ -147,7 +147,7 @@ impl System {
                 .to_sat()
         });
         Property::Convergence.require(
-            is_recovered() && (recovery.is_none() || balances == [0, 0]),
+            is_recovered() && (recovery.is_none() || balances == [0; 4]),
             format_args!("the recovery has not ended, and our accounts hold {balances:?} sat"),
         )
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, FeeRate, OutPoint, Script};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::spend::WalletInput;
 
 use super::{Ledger, TransactionReport};
 
@@ -51,6 +52,17 @@ impl LedgerView for Ledger {
             output: coin.output.clone(),
             depth: chain.get_height() + 1 - coin.height,
         })
+    }
+
+    fn list_unspent_outputs(&self, script: &Script) -> Vec<(WalletInput, u32)> {
+        let chain = &self.state.read().chain;
+        Vec::from_iter(chain.list_coins(script).map(|(&outpoint, coin)| {
+            let input = WalletInput {
+                outpoint,
+                value_sat: coin.output.value.to_sat(),
+            };
+            (input, chain.get_height() + 1 - coin.height)
+        }))
     }
 
     fn get_balance_sat(&self, script: &Script) -> u64 {

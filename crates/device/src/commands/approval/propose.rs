@@ -164,7 +164,7 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
                 script_pubkey: parse_address(cluster, address)?,
                 accounts: match (fee_reserve, all) {
                     (true, _) => vec![Account::FeeReserve],
-                    (false, true) => Account::ALL.into(),
+                    (false, true) => Account::WITHDRAWABLE.into(),
                     (false, false) => vec![Account::Wallet],
                 },
                 amount_sat,

@@ -197,7 +197,7 @@ fn read_ledger_index(directory: &Path) -> Result<String> {
     let operator = lnquorum_admin::Operator::load(directory)?;
     // An index of other accounts would be discarded unread.
     let accounts: &[Account] = match KeyFile::load(directory)?.name {
-        Name::Device(_) | Name::Witness(_) => &[Account::FeeReserve],
+        Name::Device(_) | Name::Witness(_) => &Account::RESERVE,
         _ => &Account::ALL,
     };
     let config = FollowerConfig::for_accounts(operator.cluster(), accounts)

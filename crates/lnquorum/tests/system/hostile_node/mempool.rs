@@ -54,10 +54,11 @@ impl Testbed {
 
     /// Returns the confirmed balances of the wallet and the fee reserve.
     pub fn get_balances_sat(&self) -> [u64; 2] {
-        Account::ALL.map(|account| {
+        let [wallet_sat, reserve_sat @ ..] = Account::ALL.map(|account| {
             let balance = (self.ledger).get_balance(self.node.cluster.get_script(account));
             self.runtime.block_on(balance).unwrap().to_sat()
-        })
+        });
+        [wallet_sat, reserve_sat.iter().sum()]
     }
 
     /// Waits until the watchtower has done all that it can at the tip.

@@ -129,7 +129,7 @@ impl Scenario {
         let manifest = cluster.load_coordinator(Name::Node).unwrap().manifest;
         let keys = Cluster::new(manifest).unwrap();
         let [wallet_script, reserve_script] =
-            Account::ALL.map(|account| keys.get_script(account).clone());
+            Account::WITHDRAWABLE.map(|account| keys.get_script(account).clone());
         let reserve_deposit_sat = ledger.get_balance(&reserve_script).await.unwrap().to_sat();
         let deposits = DEPOSITS_SAT.map(|value_sat| TxOut {
             value: Amount::from_sat(value_sat),

@@ -1,6 +1,9 @@
 //! Fee outputs: the part of the fee reserve that is split in advance, so that each HTLC can have
 //! outputs of its own for its claim.
 
+mod plan;
+
+pub use self::plan::{Demand, FeeOutputPlan, MAX_PLANNED_OUTPUT_COUNT, OutputClass};
 use crate::Cluster;
 use crate::ledger::LedgerView;
 use crate::spend::{Account, WalletInput};

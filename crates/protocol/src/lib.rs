@@ -7,6 +7,7 @@
 //! | the rules of a step | [`Transition`], [`Rule`] |
 //! | what devices sign | [`SigningTarget`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | a close after a split vote | [`BallotEntry`], [`BallotProposal`] |
+//! | which outputs pay for a claim | [`Budget`], [`AdmissionStatement`], [`EndStatement`] |
 //! | a change of the roster | [`Seal`], [`Lineage`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
@@ -14,6 +15,7 @@
 mod active_tables;
 mod approval;
 mod ballot;
+mod budget;
 mod close;
 mod cluster;
 mod decision;
@@ -54,6 +56,7 @@ mod watchtower_pass;
 pub use active_tables::*;
 pub use approval::*;
 pub use ballot::*;
+pub use budget::*;
 pub use close::*;
 pub use cluster::*;
 pub use decision::*;

@@ -30,6 +30,9 @@ const HTLC_BYTES: usize = 320;
 /// settlement adds nothing.
 const FULFILLMENT_BYTES: usize = 64;
 
+/// A request for fee outputs, with its entries in the voter's index.
+const BUDGET_BYTES: usize = 512;
+
 /// What counts against one voter's budget.
 #[derive(Debug, Default)]
 pub(crate) struct MemoryUsage {
@@ -151,6 +154,7 @@ fn estimate_list_bytes(state: &SlotState) -> usize {
     let unremoved = channel.htlcs.iter().filter(|live| live.removal.is_none());
     HTLC_BYTES * (channel.htlcs.len() + channel.replaced_htlcs.len())
         + FULFILLMENT_BYTES * (unremoved.count() + tickets.fulfilled.len())
+        + BUDGET_BYTES * state.budgets.len()
         + size_of_val(&tickets.used[..])
         + size_of_val(&tickets.released[..])
         + (channel.funding_terms.as_ref()).map_or(0, |terms| size_of_val(&terms.inputs[..]))

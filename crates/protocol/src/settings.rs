@@ -178,30 +178,57 @@ pub struct Limits {
     pub daily_write_off_limit_sat: u64,
     /// Whether new channels may have keyed anchors, with which a peer can pin a commitment.
     pub allow_anchor_channels: bool,
+    /// The total of the untrimmed forwards and received payments in flight that are too small for a budget.
+    pub max_unbudgeted_sat: u64,
+    /// Whether budgets back and pay for HTLCs, so that the allowance table keeps only the daily charges.
+    /// It is off until every part of that design works; see `journal/fee-outputs.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub uses_fee_outputs: bool,
 }
 
 /// Precedes the version of an encoding of [`Limits`]. No valid limits in encodings 1 to 3 start so.
 const LIMITS_TAG: [u8; 11] = *b"\0\0\0\0limits\0";
 const LIMITS_VERSION: u8 = 4;
+/// This version appends the limits of format 6.
+const BUDGET_LIMITS_VERSION: u8 = 5;
 
-/// Encoding 4 is the tag, the version and the listed fields. Limits that an earlier encoding holds
+/// Encodings 4 and 5 are the tag, the version and the listed fields. Limits that an earlier encoding holds
 /// keep it, because the cluster id and approvals sign the bytes.
 macro_rules! define_limits_encoding {
-    ($($field:ident,)*) => {
+    ($($field:ident),*; $($added:ident),*) => {
+        /// Returns the lower of encodings 4 and 5 that holds `limits`. Encoding 4 implies the defaults:
+        /// if one changes after its release, list the old value here.
+        fn select_limits_version(limits: &Limits) -> u8 {
+            let implied = Limits::default();
+            match $(limits.$added == implied.$added)&&* {
+                true => LIMITS_VERSION,
+                false => BUDGET_LIMITS_VERSION,
+            }
+        }
+
         impl BorshSerialize for Limits {
             fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
                 if let Some(bytes) = legacy::limits::encode_limits(self) {
                     return writer.write_all(&bytes);
                 }
-                BorshSerialize::serialize(&(LIMITS_TAG, LIMITS_VERSION), writer)?;
+                let version = select_limits_version(self);
+                BorshSerialize::serialize(&(LIMITS_TAG, version), writer)?;
                 $(BorshSerialize::serialize(&self.$field, writer)?;)*
+                if version == BUDGET_LIMITS_VERSION {
+                    $(BorshSerialize::serialize(&self.$added, writer)?;)*
+                }
                 Ok(())
             }
         }
 
-        fn read_limit_fields(reader: &mut impl Read) -> io::Result<Limits> {
+        fn read_limit_fields(version: u8, reader: &mut impl Read) -> io::Result<Limits> {
+            let implied = Limits::default();
             Ok(Limits {
                 $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+                $($added: match version {
+                    BUDGET_LIMITS_VERSION => BorshDeserialize::deserialize_reader(reader)?,
+                    _ => implied.$added,
+                },)*
             })
         }
     };
@@ -231,7 +258,9 @@ define_limits_encoding!(
     allowance_slot,
     small_forward_sat,
     daily_write_off_limit_sat,
-    allow_anchor_channels,
+    allow_anchor_channels;
+    max_unbudgeted_sat,
+    uses_fee_outputs
 );
 
 impl BorshDeserialize for Limits {
@@ -241,7 +270,9 @@ impl BorshDeserialize for Limits {
         let [tag @ .., version] = header;
         let mut legacy_reader = header.chain(&mut *reader).take(u64::MAX);
         let (limits, legacy_length) = match (tag, version) {
-            (LIMITS_TAG, LIMITS_VERSION) => (read_limit_fields(reader)?, None),
+            (LIMITS_TAG, LIMITS_VERSION | BUDGET_LIMITS_VERSION) => {
+                (read_limit_fields(version, reader)?, None)
+            }
             (LIMITS_TAG, _) => return fail(format!("unknown encoding {version} of limits")),
             _ => {
                 let limits = legacy::limits::read_limits(&mut legacy_reader)?;
@@ -250,7 +281,9 @@ impl BorshDeserialize for Limits {
         };
         // Each earlier encoding has its own length.
         let lowest_encoding = legacy::limits::encode_limits(&limits);
-        if lowest_encoding.map(|bytes| bytes.len() as u64) != legacy_length {
+        if lowest_encoding.map(|bytes| bytes.len() as u64) != legacy_length
+            || (tag == LIMITS_TAG && version != select_limits_version(&limits))
+        {
             return fail("limits must have the lowest encoding that holds them".to_owned());
         }
         Ok(limits)
@@ -312,6 +345,7 @@ impl Limits {
         check_range!(daily_fee_limit_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(small_forward_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(daily_write_off_limit_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(max_unbudgeted_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(allowance_slot, 0..=u64::from(self.max_slot_count) - 1);
         check_range!(max_closing_fee_sat, 1..=MAX_AMOUNT_SAT);
         check_range!(max_claim_fee_percent, 1..=100);
@@ -350,6 +384,8 @@ impl Default for Limits {
             small_forward_sat: 10_000,
             daily_write_off_limit_sat: 250_000,
             allow_anchor_channels: false,
+            max_unbudgeted_sat: 500_000,
+            uses_fee_outputs: false,
         }
     }
 }
@@ -447,8 +483,22 @@ mod tests {
         let mut bytes = borsh::to_vec(&limits).unwrap();
         assert!(bytes.starts_with(b"\0\0\0\0limits\0\x04"));
         assert_eq!(borsh::from_slice::<Limits>(&bytes).unwrap(), limits);
-        bytes[LIMITS_TAG.len()] = 5;
+        bytes[LIMITS_TAG.len()] = 6;
         let error = borsh::from_slice::<Limits>(&bytes).unwrap_err();
-        assert_eq!(error.to_string(), "unknown encoding 5 of limits");
+        assert_eq!(error.to_string(), "unknown encoding 6 of limits");
+    }
+
+    #[test]
+    fn limits_have_encoding_5_only_if_they_need_it() {
+        let limits = Limits {
+            max_unbudgeted_sat: u64::MAX,
+            ..Limits::default()
+        };
+        let mut bytes = borsh::to_vec(&limits).unwrap();
+        assert!(bytes.starts_with(b"\0\0\0\0limits\0\x05"));
+        assert_eq!(borsh::from_slice::<Limits>(&bytes).unwrap(), limits);
+        let index = (bytes.windows(8).rposition(|item| item == [0xff; 8])).unwrap();
+        bytes[index..][..8].copy_from_slice(&Limits::default().max_unbudgeted_sat.to_le_bytes());
+        assert!(borsh::from_slice::<Limits>(&bytes).is_err());
     }
 }

@@ -260,6 +260,15 @@ pub enum Operation {
         /// Whether to record the failure. It is `false` if an approval overrides an unknown outcome.
         is_failed: bool,
     },
+    /// Adds a budget or a retirement to the state, unadmitted. The client adds this operation and the
+    /// next two.
+    RequestBudget(crate::BudgetRequest),
+    /// Admits requests of earlier steps, each with its [`crate::AdmissionStatement`]s.
+    AdmitBudgets(Vec<crate::BudgetVotes>),
+    /// Removes requests, each with its [`crate::EndStatement`]s.
+    EndBudgets(Vec<crate::BudgetVotes>),
+    /// Replaces [`crate::SlotState::fee_output_plan`], on [`crate::Limits::allowance_slot`].
+    PublishFeeOutputPlan(Arc<crate::fee_outputs::FeeOutputPlan>),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

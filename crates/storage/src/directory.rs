@@ -10,13 +10,14 @@ use crate::error::{Result, StorageError, WithPath};
 
 const FORMAT_FILE: &str = "FORMAT";
 const WATERMARK_FILE: &str = "WATERMARK";
-const FORMAT: &str = "lnquorum-storage 5";
+const FORMAT: &str = "lnquorum-storage 6";
 /// Their files are valid in the current format, so an upgrade only replaces the marker.
-const PREVIOUS_FORMATS: [&str; 4] = [
+const PREVIOUS_FORMATS: [&str; 5] = [
     "lnquorum-storage 1",
     "lnquorum-storage 2",
     "lnquorum-storage 3",
     "lnquorum-storage 4",
+    "lnquorum-storage 5",
 ];
 
 /// Tells whether `directory` is a store of formats 1 to 3, which opening it upgrades.

@@ -108,6 +108,7 @@ impl FaultyVoter {
                     masks,
                     outputs: None,
                     statement: None,
+                    budget_statements: Vec::new(),
                 };
                 Some(Response::StepVote(Box::new(vote)))
             }

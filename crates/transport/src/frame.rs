@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::ReceiveError;
 
 /// The version byte of every frame.
-pub const FRAME_VERSION: u8 = 5;
+pub const FRAME_VERSION: u8 = 6;
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = 5;

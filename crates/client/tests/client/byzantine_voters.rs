@@ -133,6 +133,7 @@ fn install_point_byzantine_voter(cluster: &TestCluster) {
                     masks: VoteMasks(Vec::new()),
                     outputs: None,
                     statement: None,
+                    budget_statements: Vec::new(),
                 }));
             }
             _ => {}

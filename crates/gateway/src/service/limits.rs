@@ -23,7 +23,7 @@ fn format_limits(limits: &Limits) -> proto::Limits {
     // Destructures `limits`, so that a new limit cannot be omitted.
     macro_rules! convert_fields {
         ($($field:ident,)*) => {{
-            let Limits { $($field,)* } = *limits;
+            let Limits { $($field,)* uses_fee_outputs: _ } = *limits;
             proto::Limits { $($field: $field.into(),)* }
         }};
     }
@@ -52,5 +52,6 @@ fn format_limits(limits: &Limits) -> proto::Limits {
         small_forward_sat,
         daily_write_off_limit_sat,
         allow_anchor_channels,
+        max_unbudgeted_sat,
     )
 }

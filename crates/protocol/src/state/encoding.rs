@@ -1,23 +1,74 @@
-//! The encoding of a slot's channel.
+//! The encoding of a slot's state.
 //!
-//! Certificates sign the encoding of a state. A channel whose [`ChannelExtension`] is the default
-//! therefore has the encoding of a plain `Option`, as in the states of formats 1 and 2.
+//! Certificates sign that encoding. A channel whose [`ChannelExtension`] is the default therefore has
+//! the encoding of a plain `Option`, as in the states of formats 1 and 2, and a state without budgets
+//! has that of format 5.
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Channel, ChannelExtension};
+use super::{Channel, ChannelExtension, SlotState};
 
 const ABSENT_TAG: u8 = 0;
 const PLAIN_TAG: u8 = 1;
 const EXTENDED_TAG: u8 = 2;
 const FUNDING_TERMS_TAG: u8 = 3;
+/// Precedes the budgets and the plan of fee outputs, if the state has either. The channel's tag follows them.
+const BUDGETS_TAG: u8 = 4;
 
-pub(super) fn serialize_channel<W: Write>(
-    channel: &Option<Channel>,
-    writer: &mut W,
-) -> io::Result<()> {
+macro_rules! define_state_encoding {
+    ($($field:ident),*) => {
+        impl BorshSerialize for SlotState {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(self.$field.serialize(writer)?;)*
+                if !self.budgets.is_empty() || self.fee_output_plan.is_some() {
+                    (BUDGETS_TAG, &self.budgets, &self.fee_output_plan).serialize(writer)?;
+                }
+                serialize_channel(&self.channel, writer)?;
+                self.payments.serialize(writer)
+            }
+        }
+
+        impl BorshDeserialize for SlotState {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                $(let $field = BorshDeserialize::deserialize_reader(reader)?;)*
+                let (mut budgets, mut fee_output_plan) = (Vec::new(), None);
+                let mut tag = u8::deserialize_reader(reader)?;
+                if tag == BUDGETS_TAG {
+                    (budgets, fee_output_plan, tag) = BorshDeserialize::deserialize_reader(reader)?;
+                    if budgets.is_empty() && fee_output_plan.is_none() {
+                        return Err(build_error(format!("tag {BUDGETS_TAG} without a budget or a plan")));
+                    }
+                }
+                Ok(Self {
+                    $($field,)*
+                    budgets,
+                    fee_output_plan,
+                    channel: deserialize_channel(tag, reader)?,
+                    payments: BorshDeserialize::deserialize_reader(reader)?,
+                })
+            }
+        }
+    };
+}
+
+define_state_encoding!(
+    slot,
+    sequence,
+    settings_version,
+    keys,
+    nonce_salt,
+    revoked_count,
+    points,
+    earlier_point
+);
+
+fn build_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+fn serialize_channel<W: Write>(channel: &Option<Channel>, writer: &mut W) -> io::Result<()> {
     match channel {
         None => ABSENT_TAG.serialize(writer),
         Some(channel) if let Some(terms) = &channel.funding_terms => {
@@ -30,9 +81,8 @@ pub(super) fn serialize_channel<W: Write>(
     }
 }
 
-pub(super) fn deserialize_channel<R: Read>(reader: &mut R) -> io::Result<Option<Channel>> {
-    let build_error = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
-    match u8::deserialize_reader(reader)? {
+fn deserialize_channel<R: Read>(tag: u8, reader: &mut R) -> io::Result<Option<Channel>> {
+    match tag {
         ABSENT_TAG => Ok(None),
         PLAIN_TAG => Channel::deserialize_reader(reader).map(Some),
         EXTENDED_TAG => {

@@ -43,7 +43,7 @@ pub const PAYMENT_SLOT: Slot = 0;
 pub const MAX_PAYMENT_COUNT: usize = 1024;
 
 /// Everything that is known about one slot after a step.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SlotState {
     /// The slot.
     pub slot: Slot,
@@ -62,13 +62,13 @@ pub struct SlotState {
     /// Our point `revoked_count - 2`, for a peer that missed the last revocation.
     pub earlier_point: Option<Point>,
     /// The channel, from `Open` on.
-    #[borsh(
-        serialize_with = "encoding::serialize_channel",
-        deserialize_with = "encoding::deserialize_channel"
-    )]
     pub channel: Option<Channel>,
     /// The approved payments; empty except on [`PAYMENT_SLOT`].
     pub payments: PaymentTable,
+    /// The budgets of the channel's incoming HTLCs and their forwards, and the retirements, oldest first.
+    pub budgets: Vec<crate::Budget>,
+    /// The fee outputs that the node asks the watchtowers to maintain. No safety rule reads it.
+    pub fee_output_plan: Option<Arc<crate::fee_outputs::FeeOutputPlan>>,
 }
 
 /// The approved payments, and the allowances.

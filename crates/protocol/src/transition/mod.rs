@@ -7,6 +7,7 @@
 //! operations that only devices do.
 
 mod allowances;
+mod budgets;
 mod commitments;
 mod cryptography;
 mod fees;
@@ -16,6 +17,7 @@ mod routes;
 mod updates;
 mod write_offs;
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use lnquorum_crypto::Digest;
@@ -65,6 +67,8 @@ pub struct Effects {
     pub finished_htlcs: Vec<LiveHtlc>,
     /// What K devices must have stated before a voter votes for the step.
     pub checked_offer: Option<OfferStatement>,
+    /// The requests that the step adds, in the order of its operations.
+    pub requested_budget_ids: Vec<crate::BudgetId>,
     link_checks: Vec<LinkCheck>,
     cryptographic_checks: Vec<CryptographicCheck>,
 }
@@ -75,6 +79,10 @@ struct Draft<'a> {
     limits: &'a Limits,
     rules: RuleSet,
     parent: &'a SlotState,
+    parent_digest: Digest,
+    operations: &'a [Operation],
+    /// Computed for the step's first request.
+    operations_digest: OnceCell<Digest>,
     /// Whether the step may revoke the commitment before the one that it holds.
     is_mergeable: bool,
     state: SlotState,
@@ -128,7 +136,7 @@ impl Transition {
                     refuse_order("Reserve alone on an unused slot", "other operations").into(),
                 );
             }
-            (Some((parent, _)), _) => {
+            (Some((parent, parent_digest)), _) => {
                 Rule::CommitmentOrder.require_at_least(
                     "settings version",
                     settings.version,
@@ -144,6 +152,9 @@ impl Transition {
                     limits: &settings.limits,
                     rules,
                     parent,
+                    parent_digest,
+                    operations,
+                    operations_digest: OnceCell::new(),
                     is_mergeable: commitments::is_mergeable(cluster, operations),
                     state,
                     effects: Effects::default(),
@@ -248,6 +259,10 @@ impl Draft<'_> {
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
             Operation::AttachChecks(_) => {}
+            Operation::RequestBudget(request) => self.request_budget(request)?,
+            Operation::AdmitBudgets(items) => self.admit_budgets(items)?,
+            Operation::EndBudgets(items) => self.end_budgets(items)?,
+            Operation::PublishFeeOutputPlan(plan) => self.publish_plan(plan)?,
             Operation::AssignShares(assignments) => self.assign_shares(assignments)?,
             Operation::TakeOverAllowances => self.take_over_allowances()?,
             Operation::ConfirmAllowances { max_locked_sat } => {
@@ -270,6 +285,7 @@ impl Draft<'_> {
 /// A state stays in memory until the channel's next step, and a push doubles a cloned vector.
 fn release_spare_capacity(state: &mut SlotState) {
     state.points.shrink_to_fit();
+    state.budgets.shrink_to_fit();
     if let Some(channel) = &mut state.channel {
         channel.htlcs.shrink_to_fit();
         channel.remote_points.shrink_to_fit();

@@ -84,6 +84,8 @@ pub(super) fn reserve_slot(
             .map(|proposal| proposal.point.clone())
             .collect(),
         earlier_point: None,
+        budgets: Vec::new(),
+        fee_output_plan: None,
         channel: None,
         payments: Default::default(),
     };

@@ -36,7 +36,10 @@ impl Voter {
         };
         let is_vote = matches!(
             request,
-            Request::Propose { .. } | Request::VoteClose(_) | Request::RecordReceipt { .. }
+            Request::Propose { .. }
+                | Request::VoteClose(_)
+                | Request::RecordClose(_)
+                | Request::RecordReceipt { .. }
         );
         let guard = is_vote.then(|| self.epoch_barrier.read());
         let records = self.records.lock();

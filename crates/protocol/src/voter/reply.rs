@@ -79,6 +79,14 @@ impl Reply {
         Self::from_vote_pair(digest, None, |vote, _| build(vote))
     }
 
+    /// `build` gets one vote for each of `digests`, in order.
+    pub(super) fn from_votes(
+        digests: Vec<Digest>,
+        build: impl FnOnce(Vec<Vote>) -> Response + Send + 'static,
+    ) -> Self {
+        Self::new(Content::Unsigned(digests, Box::new(build)))
+    }
+
     /// Like [`Self::from_vote`], with a second vote if there is a `second_digest`.
     pub(super) fn from_vote_pair(
         digest: Digest,

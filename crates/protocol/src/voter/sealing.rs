@@ -174,6 +174,7 @@ impl Voter {
         let is_close_vote = matches!(
             request,
             Request::VoteClose(_)
+                | Request::RecordClose(_)
                 | Request::EnterBallot { .. }
                 | Request::PrepareBallot { .. }
                 | Request::CommitBallot(_)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_crypto::Terms;
 
+use super::budgets::UnsignedVerdicts;
 use super::promises::VoteAuthority;
 use super::records::{RecordKey, Records, encode_value};
 use super::signing::AdmittedSigning;
@@ -23,6 +24,7 @@ pub struct RecordedVote {
     /// Whether an earlier request has passed all checks of this step.
     is_validated: bool,
     outputs: Option<PlannedOutputs>,
+    verdicts: UnsignedVerdicts,
     pub(super) required_writes: super::WriteNumber,
 }
 
@@ -102,6 +104,7 @@ impl Voter {
             .map(|request| self.plan_outputs(&transition, request, context))
             .transpose()?;
         Ok(RecordedVote {
+            verdicts: self.judge_new_requests(&transition, context),
             transition,
             is_validated,
             outputs,
@@ -197,12 +200,17 @@ impl Voter {
         });
         let masks = self.lock_keys.derive_masks(&digest);
         let offer_digest = offer.map(|offer| self.cluster.hash_statement(&offer));
-        Reply::from_vote_pair(digest, offer_digest, |vote, statement| {
+        let verdicts = vote.verdicts;
+        let digests = ([digest].into_iter().chain(offer_digest)).chain(verdicts.iter_digests());
+        Reply::from_votes(digests.collect(), move |mut votes| {
+            let vote = votes.remove(0);
+            let mut votes = votes.into_iter();
             Response::StepVote(Box::new(StepVote {
                 vote,
                 masks,
                 outputs,
-                statement,
+                statement: offer_digest.and_then(|_| votes.next()),
+                budget_statements: verdicts.attach_votes(votes),
             }))
         })
     }
@@ -225,6 +233,7 @@ impl Voter {
         {
             record.votes.check_revocable(number)?;
         }
+        records.check_step_after_close(&signed.step, transition)?;
         records.lock_on_step(signed, transition, statements);
         if transition.has_limit_dependent_links() {
             records.checked_steps.insert(slot, transition.header);
@@ -287,6 +296,7 @@ impl Voter {
         earlier_votes: &[Vote],
         context: &Context,
     ) -> Result<(), Refusal> {
+        self.cluster.verify_budget_statements(&step.operations)?;
         self.check_table_step(step, transition, context)?;
         // Under the version that the step names, a hostile node would keep every limit that was tightened.
         self.with_validation_context(context, |validation_context| {

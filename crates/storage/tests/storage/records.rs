@@ -72,7 +72,7 @@ fn directory_is_locked_until_the_last_clone_is_dropped() {
 #[test]
 fn unknown_format_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 6\n").unwrap();
+    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 7\n").unwrap();
     let result = Store::open(directory.path());
     assert!(matches!(
         result,

@@ -62,6 +62,7 @@ impl Colluder {
             vote: self.attest(header).vote,
             outputs: None,
             statement: None,
+            budget_statements: Vec::new(),
         }
     }
 

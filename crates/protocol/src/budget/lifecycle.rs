@@ -1,0 +1,97 @@
+//! When a budget is no longer needed. Each condition stays true once it is true.
+
+use bitcoin::OutPoint;
+use lnquorum_channel::Side;
+
+use super::{Budget, BudgetPurpose};
+use crate::ledger::LedgerView;
+use crate::{Channel, HtlcRouting, Limits, SlotState, ValidationContext};
+
+impl Budget {
+    /// Tells whether the HTLC has ended off chain. `paid` is from a certified state of
+    /// [`Self::get_paid_slot`], which for an incoming budget must not precede the request.
+    pub fn is_obsolete(&self, paid: &Channel) -> bool {
+        match self.purpose {
+            BudgetPurpose::Incoming(htlc) => {
+                paid.is_incoming_finished(htlc.id)
+                    || (paid.find_htlc(Side::Remote, htlc.id))
+                        .is_some_and(|live| live.link == HtlcRouting::Unroutable)
+            }
+            BudgetPurpose::Outgoing(_, route) => {
+                paid.is_forward_released(route.ticket)
+                    || (paid.tickets.fulfilled.iter()).any(|item| item.ticket == route.ticket)
+            }
+            BudgetPurpose::Retirement => false,
+        }
+    }
+
+    /// Tells whether, at `confirmation_depth`, the incoming HTLC has expired, or it or the budget's HTLC is
+    /// spent or absent from its channel's close. `incoming` is the channel that has the budget, and
+    /// `paid` that of [`Self::get_paid_slot`], if that slot has one.
+    pub fn is_resolved(
+        &self,
+        incoming: &Channel,
+        paid: Option<&Channel>,
+        ledger: &dyn LedgerView,
+        limits: &Limits,
+    ) -> bool {
+        let (Some(htlc), depth) = (self.get_incoming_htlc(), limits.confirmation_depth) else {
+            return false;
+        };
+        (ledger.get_height()).is_some_and(|height| height >= htlc.cltv_expiry.saturating_add(depth))
+            || are_outputs_spent(incoming, htlc.amount_msat, ledger, depth)
+            || (self.get_route().zip(paid)).is_some_and(|(route, paid)| {
+                are_outputs_spent(paid, route.amount_msat, ledger, depth)
+            })
+    }
+}
+
+impl ValidationContext<'_> {
+    /// [`Budget::is_obsolete`] for a `budget` of the certified `state`.
+    pub fn is_budget_obsolete(&self, state: &SlotState, budget: &Budget) -> bool {
+        self.inspect_paid_channel(state, budget, |paid| {
+            paid.is_some_and(|paid| budget.is_obsolete(paid))
+        })
+    }
+
+    /// [`Budget::is_resolved`] for a `budget` of `state`.
+    pub fn is_budget_resolved(&self, state: &SlotState, budget: &Budget) -> bool {
+        self.inspect_paid_channel(state, budget, |paid| {
+            (state.channel.as_ref()).is_some_and(|incoming| {
+                budget.is_resolved(incoming, paid, self.ledger, &self.settings.limits)
+            })
+        })
+    }
+
+    fn inspect_paid_channel(
+        &self,
+        state: &SlotState,
+        budget: &Budget,
+        inspect: impl FnOnce(Option<&Channel>) -> bool,
+    ) -> bool {
+        let Some(route) = budget.get_route() else {
+            return inspect(state.channel.as_ref());
+        };
+        let paid = self.get_state(route.slot).ok();
+        inspect(paid.as_ref().and_then(|paid| paid.channel.as_ref()))
+    }
+}
+
+/// Tells whether `channel` is closed, and each output of that close with the value of `amount_msat` is
+/// spent, all at `depth`. Only such an output can be the HTLC's, on any version of either commitment.
+fn are_outputs_spent(
+    channel: &Channel,
+    amount_msat: u64,
+    ledger: &dyn LedgerView,
+    depth: u32,
+) -> bool {
+    let get_final_spend =
+        |outpoint: &OutPoint| (ledger.get_spend(outpoint)).filter(|spend| spend.depth >= depth);
+    get_final_spend(&channel.parameters().funding_outpoint).is_some_and(|closing| {
+        let txid = closing.transaction.compute_txid();
+        (0..)
+            .zip(&closing.transaction.output)
+            .filter(|(_, output)| output.value.to_sat() == amount_msat / 1000)
+            .all(|(vout, _)| get_final_spend(&OutPoint { txid, vout }).is_some())
+    })
+}

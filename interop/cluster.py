@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -28,6 +29,14 @@ PROTO_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/gateway/proto
 # The most blocks that the node must read within one TIMEOUT_S.
 BATCH_BLOCK_COUNT = 144
 LOG_TAIL_LINE_COUNT = 20
+# Filling the default pool takes half of a short case's CPU time.
+SLOT_POOL_SIZE = 64
+
+
+def reduce_slot_pool(node_directory: Path) -> None:
+    """Sets `slot_pool_size` in the configuration of a node that has not started."""
+    path = node_directory / "config.toml"
+    path.write_text(re.sub(r"slot_pool_size = \d+", f"slot_pool_size = {SLOT_POOL_SIZE}", path.read_text()))
 
 
 class Cluster:
@@ -80,6 +89,7 @@ class Cluster:
             if line.startswith(("device", "witness")):
                 self.voter_pids.append(int(line.split()[1]))
             elif line == "The cluster is running.":
+                reduce_slot_pool(self.node_directory)
                 self.config = tomllib.loads((self.node_directory / "config.toml").read_text())
                 self.node_id = bytes.fromhex(self.get_status()["node_id"])
                 return self.wait_for_voters()

@@ -49,11 +49,15 @@ def main() -> int:
     parser.add_argument("cases", nargs="*", help="names of cases, or of their modules; default: all")
     parser.add_argument("--jobs", type=int, default=max(4, (os.cpu_count() or 1) // 2), help="concurrent cases")
     parser.add_argument("--anchors", action="store_true", help="use keyed anchors in every case")
+    parser.add_argument("--list", action="store_true", help="print the names of the cases, and run none")
     arguments = parser.parse_args()
     names: list[str] = []
     for selector in arguments.cases or CASES:
         matches = [name for name, (_, case) in CASES.items() if selector in (name, case.__module__)]
         names += matches or parser.error(f"unknown case {selector}")
+    if arguments.list:
+        print("\n".join(names))
+        return 0
     if len(names) == 1:
         return int(not run_case(arguments.binary, arguments.anchors, names[0]))
     with ThreadPoolExecutor(arguments.jobs) as executor:

@@ -5,10 +5,14 @@ and its last line of standard output states the result. With `--control` it leav
 
 The case of an open bug sets `EXPECTED_FAILURE` to a regular expression. It must then exit with 1, and its last
 line must match.
+
+The longest cases start first, by the times in `durations.json`.
 """
 
 import argparse
 import ast
+import json
+import math
 import os
 import re
 import signal
@@ -21,15 +25,20 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 DIRECTORY = Path(__file__).resolve().parent
+DURATIONS_PATH = DIRECTORY / "durations.json"
 CASE_TIMEOUT_S = 600
 OUTPUT_TAIL_LINE_COUNT = 200
 LOG_TAIL_LINE_COUNT = 10
 
 
-def get_case_name(path: Path) -> str:
-    return f"{path.parent.name}/{path.stem}"
+class Case(NamedTuple):
+    name: str
+    # The script's path and its arguments.
+    arguments: list[str]
+    expected_failure: str | None = None
 
 
 def read_expected_failure(path: Path) -> str | None:
@@ -41,7 +50,24 @@ def read_expected_failure(path: Path) -> str | None:
     return None
 
 
-def run_script(path: Path, binary_directory: Path, options: list[str]) -> tuple[int, str, list[str]]:
+def list_regression_cases(options: list[str]) -> list[Case]:
+    return [
+        Case(
+            f"{path.parent.name}/{path.stem}",
+            [str(path), *options],
+            None if "--control" in options else read_expected_failure(path),
+        )
+        for path in sorted(DIRECTORY.glob("cases/*/*.py"))
+    ]
+
+
+def list_interop_cases(binary_directory: Path) -> list[Case]:
+    arguments = [str(DIRECTORY.parent / "interop/run.py"), str(binary_directory.resolve() / "lnquorum")]
+    names = subprocess.check_output([sys.executable, *arguments, "--list"], text=True).split()
+    return [Case(f"interop/{name}", [*arguments, name]) for name in names]
+
+
+def run_script(arguments: list[str], binary_directory: Path) -> tuple[int, str, list[str]]:
     """Returns the exit status, the last line of standard output, and the ends of all output and logs."""
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory,
@@ -58,7 +84,7 @@ def run_script(path: Path, binary_directory: Path, options: list[str]) -> tuple[
             TOKIO_WORKER_THREADS="4",
             TMPDIR=tempfile.gettempdir() if "KEEP_DIRECTORY" in os.environ else directory,
         )
-        command = [sys.executable, "-B", "-u", str(path), *options]
+        command = [sys.executable, "-B", "-u", *arguments]
         with subprocess.Popen(command, env=environment, stdout=stdout, stderr=stderr, process_group=0) as process:
             with suppress(subprocess.TimeoutExpired):
                 process.wait(CASE_TIMEOUT_S)
@@ -74,22 +100,23 @@ def run_script(path: Path, binary_directory: Path, options: list[str]) -> tuple[
         return process.returncode, stdout_lines[-1], details
 
 
-def run_case(binary_directory: Path, options: list[str], path: Path) -> str:
-    """Prints and returns the verdict on the case at `path`: PASS, XFAIL for an open bug, or FAIL."""
-    pattern = None if "--control" in options else read_expected_failure(path)
+def run_case(binary_directory: Path, case: Case) -> tuple[str, int]:
+    """Prints the verdict on `case`: PASS, XFAIL for an open bug, or FAIL. Returns it with the duration in seconds."""
+    pattern = case.expected_failure
     start_s = time.monotonic()
-    status, result, details = run_script(path, binary_directory, options)
+    status, result, details = run_script(case.arguments, binary_directory)
+    duration_s = round(time.monotonic() - start_s)
     if pattern is None:
         verdict = "PASS" if status == 0 else "FAIL"
     else:
         verdict = "XFAIL" if status == 1 and re.search(pattern, result) else "FAIL"
-    lines = [f"{verdict} {get_case_name(path)} ({time.monotonic() - start_s:.0f} s): {result}"]
+    lines = [f"{verdict} {case.name} ({duration_s} s): {result}"]
     if verdict == "FAIL":
         expected = "0" if pattern is None else f"1 and a match of EXPECTED_FAILURE {pattern!r}"
         lines.append(f"expected exit status {expected}, got {status}")
         lines += details
     print("\n    ".join(lines) + "\n", end="", flush=True)
-    return verdict
+    return verdict, duration_s
 
 
 def main() -> int:
@@ -99,15 +126,26 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that every case passes")
     parser.add_argument("--variant", action="append", default=[], help="pass --VARIANT to each case")
     parser.add_argument("--jobs", type=int, default=max(2, (os.cpu_count() or 1) // 2), help="concurrent cases")
+    parser.add_argument("--interop", action="store_true", help="add the interoperability cases, as interop/NAME")
+    parser.add_argument("--record-durations", action="store_true", help="write this run's times to durations.json")
     arguments = parser.parse_intermixed_args()
-    paths: set[Path] = set()
-    for name_filter in arguments.filters:
-        matches = {path for path in DIRECTORY.glob("cases/*/*.py") if name_filter in get_case_name(path)}
-        paths |= matches or parser.error(f"no case matches {name_filter}")
     options = [f"--{variant}" for variant in arguments.variant] + (["--control"] if arguments.control else [])
+    cases = list_regression_cases(options)
+    if arguments.interop:
+        cases += list_interop_cases(arguments.binary_directory)
+    for name_filter in arguments.filters:
+        if not any(name_filter in case.name for case in cases):
+            parser.error(f"no case matches {name_filter}")
+    cases = [case for case in cases if any(name_filter in case.name for name_filter in arguments.filters)]
+    durations_s = json.loads(DURATIONS_PATH.read_text())
+    cases.sort(key=lambda case: -durations_s.get(case.name, math.inf))
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        counts = Counter(executor.map(partial(run_case, arguments.binary_directory, options), sorted(paths)))
-    print(f"of {len(paths)} cases, {counts['PASS']} pass, {counts['XFAIL']} show an open bug, {counts['FAIL']} fail")
+        results = list(executor.map(partial(run_case, arguments.binary_directory), cases))
+    if arguments.record_durations:
+        durations_s = {case.name: duration_s for case, (_, duration_s) in zip(cases, results, strict=True)}
+        DURATIONS_PATH.write_text(json.dumps(durations_s, indent=0, sort_keys=True) + "\n")
+    counts = Counter(verdict for verdict, _ in results)
+    print(f"of {len(cases)} cases, {counts['PASS']} pass, {counts['XFAIL']} show an open bug, {counts['FAIL']} fail")
     return int(counts["FAIL"] > 0)
 
 

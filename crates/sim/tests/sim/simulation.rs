@@ -146,8 +146,13 @@ fn search_seeds(modes: &[Mode]) {
     );
     let found = Mutex::new(BTreeMap::new());
     let take_seed = || (seeds.lock().next()).filter(|_| is_exhaustive || found.lock().is_empty());
+    // An injected defect shows within a few seeds, and each thread finishes the seed that it has begun.
+    let thread_count = match expected.is_empty() || is_exhaustive {
+        true => count_threads(),
+        false => count_threads().min(3),
+    };
     std::thread::scope(|scope| {
-        for _ in 0..count_threads() {
+        for _ in 0..thread_count {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
                     let violation = (run_seed(seed).violation)

@@ -395,6 +395,7 @@ impl LocalCluster {
                 max_reservations_per_hour: 1_000_000,
                 // A workload may fill both directions of a channel.
                 max_accepted_htlcs: const { NonZeroU16::new(MAX_HTLC_COUNT as u16).unwrap() },
+                slot_pool_size: self.options.slot_pool_size,
                 ..Default::default()
             },
         }

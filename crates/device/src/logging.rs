@@ -15,10 +15,10 @@ pub enum LogFormat {
     Json,
 }
 
-/// Installs the global subscriber. `LNQUORUM_LOG` overrides the default level, `info`.
-pub fn init_logging(format: LogFormat) {
+/// Installs the global subscriber. `LNQUORUM_LOG` overrides `default_level`.
+pub fn init_logging(format: LogFormat, default_level: LevelFilter) {
     let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
+        .with_default_directive(default_level.into())
         .with_env_var("LNQUORUM_LOG")
         .from_env_lossy();
     let builder = tracing_subscriber::fmt()

@@ -35,7 +35,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    cli.process.initialize_process();
+    cli.process
+        .initialize_process(tracing::level_filters::LevelFilter::INFO);
     let result = match cli.command {
         Command::Setup(args) => setup::run(args),
         Command::Rotation(step) => rotation::run(step),

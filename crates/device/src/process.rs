@@ -3,6 +3,7 @@
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+pub use tracing::level_filters::LevelFilter;
 
 use crate::logging::{LogFormat, init_logging};
 pub use crate::thread_pool::start_low_priority_pool;
@@ -17,8 +18,8 @@ pub struct ProcessArgs {
 
 impl ProcessArgs {
     /// Starts the log and raises the limit on open files.
-    pub fn initialize_process(&self) {
-        init_logging(self.log_format);
+    pub fn initialize_process(&self, default_level: LevelFilter) {
+        init_logging(self.log_format, default_level);
         raise_open_file_limit();
     }
 }

@@ -32,7 +32,7 @@ fn main() -> ExitCode {
     #[cfg(feature = "sim")]
     lnquorum_testkit::cluster::bind_to_parent_process();
     let cli = Cli::parse();
-    cli.process.initialize_process();
+    cli.process.initialize_process(cli.command.get_log_level());
     report_result(cli.command.run(), |error| {
         error.is::<commands::UnknownOutcome>()
             || matches!(error.downcast_ref(), Some(ControlError::Pending(_)))

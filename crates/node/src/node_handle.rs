@@ -13,7 +13,7 @@ use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{broadcast, watch};
 
-use crate::accounting::Accounting;
+use crate::accounting::{Accounting, scan_blocks};
 use crate::channel::ChannelTask;
 use crate::control::{self, ControlError, Request};
 use crate::fee_policy::FeePolicies;
@@ -126,6 +126,12 @@ impl NodeHandle {
             .clone()
             .wait_for(|is_rebuilt| *is_rebuilt)
             .await;
+    }
+
+    /// Adds the transactions of each block to the history. It fails if the stored one is unreadable.
+    pub async fn record_block_history(&self) -> std::io::Result<()> {
+        self.wait_until_rebuilt().await;
+        scan_blocks(self.node.clone()).await
     }
 
     /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.

@@ -99,6 +99,28 @@ impl PaymentStore {
         Self::new(Backend::Memory(Mutex::new([(TABLE.0, records)].into())))
     }
 
+    /// Returns a copy of all tables, or `None` if the store is on a disk.
+    pub fn copy_from_memory(&self) -> Option<Self> {
+        match &self.backend {
+            Backend::Memory(tables) => {
+                Some(Self::new(Backend::Memory(tables.lock().clone().into())))
+            }
+            Backend::Disk(..) => None,
+        }
+    }
+
+    /// Runs `read` on the blocking pool, unless the store is in memory: a simulation has one thread.
+    pub(crate) async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let store = self.clone();
+        match self.backend {
+            Backend::Memory(_) => read(self),
+            Backend::Disk(..) => tokio::task::spawn_blocking(move || read(&store)).await?,
+        }
+    }
+
     fn new(backend: Backend) -> Self {
         Self {
             backend,

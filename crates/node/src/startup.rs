@@ -15,7 +15,7 @@ use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::accounting::{Accounting, scan_blocks};
+use crate::accounting::Accounting;
 use crate::control;
 use crate::fee_policy::FeePolicies;
 use crate::invoices::Invoices;
@@ -129,10 +129,7 @@ pub async fn run_node(
         client.shut_down().await;
         std::future::pending::<()>().await
     };
-    let scan = async {
-        handle.wait_until_rebuilt().await;
-        scan_blocks(node.clone()).await
-    };
+    let scan = handle.record_block_history();
     tokio::select! {
         () = serve => {}
         () = rotation.serve_requests(&handle, path, &directory) => {}

@@ -34,12 +34,17 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize {
         if Self::MODE == PRIVATE_MODE {
             crate::erasure::erase_temporary_files::<Self>(path)?;
         }
+        let bytes = self.encode().map_err(SetupError::from_io(path))?;
+        write_file(path, &zeroize::Zeroizing::new(bytes), Self::MODE)
+    }
+
+    /// Returns the content of a file.
+    fn encode(&self) -> std::io::Result<Vec<u8>> {
         let mut bytes = Self::format_header().into_bytes();
-        self.serialize(&mut bytes)
-            .map_err(SetupError::from_io(path))?;
+        self.serialize(&mut bytes)?;
         let checksum = blake3::hash(&bytes);
         bytes.extend_from_slice(&checksum.as_bytes()[..CHECKSUM_BYTES]);
-        write_file(path, &zeroize::Zeroizing::new(bytes), Self::MODE)
+        Ok(bytes)
     }
 
     fn read(path: &Path) -> Result<Self, SetupError> {

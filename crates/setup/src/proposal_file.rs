@@ -121,6 +121,11 @@ impl ProposalFile {
         Self::decode(bytes, Path::new(name))
     }
 
+    /// Returns the content of the file, as the gateway takes it.
+    pub fn to_bytes(&self) -> std::io::Result<Vec<u8>> {
+        self.encode()
+    }
+
     /// Atomically replaces the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), SetupError> {
         self.write(path)

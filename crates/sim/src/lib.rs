@@ -175,7 +175,7 @@ impl SimulationReport {
             *self.event_counts.entry(event).or_default() += count;
         }
         if let Some(violation) = outcome.violation {
-            tracing::error!(seed, "{violation}");
+            eprintln!("seed {seed}: {violation}");
             self.violation_count += 1;
             self.violations.insert(seed, violation);
             if self.violations.len() > MAX_LISTED_VIOLATION_COUNT {

@@ -36,7 +36,9 @@ pub use node_control::UnknownOutcome;
 
 use clap::CommandFactory;
 use lnquorum_device::commands::{approval, audit, completions, setup, voter};
-use lnquorum_device::process::{block_on, listen_for_shutdown, start_low_priority_pool};
+use lnquorum_device::process::{
+    LevelFilter, block_on, listen_for_shutdown, start_low_priority_pool,
+};
 
 /// Every subcommand of `lnquorum`.
 #[derive(clap::Subcommand)]
@@ -100,6 +102,16 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns the level of the log if `LNQUORUM_LOG` is unset.
+    pub fn get_log_level(&self) -> LevelFilter {
+        match self {
+            // The simulated processes log each injected fault as a warning or an error.
+            #[cfg(feature = "sim")]
+            Self::Simulate(_) => LevelFilter::OFF,
+            _ => LevelFilter::INFO,
+        }
+    }
+
     /// Tells whether the process handles the updates of many channels at once.
     fn serves_channels(&self) -> bool {
         match self {

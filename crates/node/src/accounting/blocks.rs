@@ -96,8 +96,7 @@ struct Scanner {
 
 /// Records each block that reaches `confirmation_depth`. Fails if the stored state cannot be read.
 pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
-    let store = node.accounting.store.clone();
-    let (height, outputs) = tokio::task::spawn_blocking(move || read_progress(&store)).await??;
+    let (height, outputs) = node.accounting.store.run_read(read_progress).await?;
     let mut changes = node.follower.subscribe_changes();
     let mut scanner = Scanner {
         node,

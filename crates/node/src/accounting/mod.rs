@@ -121,10 +121,11 @@ impl Accounting {
     pub async fn read_page(self: &Arc<Self>, request: HistoryRequest) -> io::Result<HistoryPage> {
         tokio::spawn(self.clone().commit_queue()).await??;
         let first_key = request.cursor.max(request.from_s.to_be_bytes().to_vec());
-        let store = self.store.clone();
-        let read = move || store.read_range(ENTRY_TABLE, &first_key, PAGE_ENTRY_COUNT + 1);
+        let read = move |store: &PaymentStore| {
+            store.read_range(ENTRY_TABLE, &first_key, PAGE_ENTRY_COUNT + 1)
+        };
         let mut page = HistoryPage::default();
-        for (key_bytes, value) in tokio::task::spawn_blocking(read).await?? {
+        for (key_bytes, value) in self.store.run_read(read).await? {
             let key: EntryKey = borsh::from_slice(&key_bytes)?;
             let time_s = u64::from_be_bytes(key.time_s);
             if request.until_s.is_some_and(|until_s| time_s >= until_s) {

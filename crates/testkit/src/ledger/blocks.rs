@@ -28,6 +28,7 @@ pub(super) struct Coin {
     pub is_coinbase: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct StoredBlock {
     pub hash: BlockHash,
     pub block: Arc<Block>,
@@ -37,6 +38,7 @@ pub(super) struct StoredBlock {
     spent_coins: Vec<(OutPoint, Coin)>,
 }
 
+#[derive(Clone)]
 pub(super) struct Chain {
     pub mode: Mode,
     blocks: Vec<StoredBlock>,

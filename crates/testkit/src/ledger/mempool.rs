@@ -14,7 +14,7 @@ pub(super) fn list_txids(entries: &Entries) -> impl Iterator<Item = Txid> {
     entries.values().map(|entry| entry.txid)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Mempool {
     candidates: BTreeMap<u64, Candidate>,
     arrival_indexes: HashMap<Txid, u64>,

@@ -115,7 +115,16 @@ impl Ledger {
     }
 
     fn with_mode(mode: Mode) -> Self {
-        let state = State::new(mode);
+        Self::from_state(State::new(mode))
+    }
+
+    /// Returns an independent copy of the chain and the mempool, as a bitcoind without peers has.
+    #[must_use]
+    pub fn fork(&self) -> Self {
+        Self::from_state(self.state.read().clone())
+    }
+
+    fn from_state(state: State) -> Self {
         Self {
             height: watch::Sender::new(state.chain.get_height()),
             state: Arc::new(state.into()),
@@ -220,6 +229,12 @@ impl Ledger {
     /// Returns the number of transactions in the mempool.
     pub fn get_mempool_size(&self) -> usize {
         self.state.read().mempool.get_size()
+    }
+
+    /// Returns the ids of the transactions in the mempool, in order of arrival.
+    pub fn list_mempool_txids(&self) -> Vec<Txid> {
+        let state = self.state.read();
+        Vec::from_iter((state.mempool.list_entries()).map(|(_, candidate)| candidate.txid))
     }
 
     fn update_chain<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {

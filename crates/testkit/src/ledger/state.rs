@@ -17,6 +17,7 @@ use super::{
 
 use crate::clock::Timestamp;
 
+#[derive(Clone)]
 pub(super) struct State {
     pub behavior: Arc<Behavior>,
     pub chain: Chain,

@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::wire::PartialSignatureWithNonce;
+use lnquorum_channel::wire::{Message, PartialSignatureWithNonce};
 use lnquorum_channel::{Htlc, Side, borsh_adapter, wire::ChannelId};
 
 use super::CommitmentSecrets;
@@ -295,6 +295,11 @@ pub enum ChannelEvent {
     },
     Snapshot(Box<ChannelSnapshot>),
     Saved(SavedChannel),
+    /// Only with [`super::PeerOptions::reports_messages`]. A message of the peer may not arrive.
+    MessageExchanged {
+        sender: Side,
+        message: Box<Message>,
+    },
 }
 
 /// How an HTLC changed.

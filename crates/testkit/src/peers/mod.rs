@@ -62,6 +62,8 @@ pub struct PeerOptions {
     pub defers_funding: bool,
     /// The only commitment format that a peer supports, by the parity of its index.
     pub formats: [CommitmentFormat; 2],
+    /// Reports each message of a channel as [`ChannelEvent::MessageExchanged`].
+    pub reports_messages: bool,
 }
 
 impl PeerOptions {
@@ -73,6 +75,7 @@ impl PeerOptions {
             closes_on_error: true,
             defers_funding: false,
             formats: [CommitmentFormat::ZeroFee; 2],
+            reports_messages: false,
         }
     }
 

@@ -7,8 +7,8 @@ use bitcoin::constants::ChainHash;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::{OutPoint, Transaction, TxIn, Witness};
 use futures::FutureExt;
-use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::{ChannelId, ErrorMessage, Init, Message};
+use lnquorum_channel::{CommitmentFormat, Side};
 use lnquorum_ledger::RpcError;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::mpsc;
@@ -209,6 +209,7 @@ impl Peer {
         if self.take_scripted_drop(message_type, DropPoint::BeforeReceive) {
             return self.drop_connection(true);
         }
+        self.report_message(Side::Remote, &message);
         self.handle_message(message);
         if self.take_scripted_drop(message_type, DropPoint::AfterReceive) {
             self.drop_connection(true);
@@ -368,6 +369,18 @@ impl Peer {
         ));
     }
 
+    fn report_message(&mut self, sender: Side, message: &Message) {
+        if self.shared.config.options.reports_messages
+            && let Some(channel_id) = message.get_channel_id()
+        {
+            let message = Box::new(message.clone());
+            (self.outbox.events).push((
+                channel_id,
+                ChannelEvent::MessageExchanged { sender, message },
+            ));
+        }
+    }
+
     fn take_scripted_drop(&mut self, message_type: u16, point: DropPoint) -> bool {
         self.scripted_drop
             .take_if(|script| *script == (message_type, point))
@@ -402,6 +415,7 @@ impl Peer {
             let message_type = message.get_type();
             is_dropped = self.take_scripted_drop(message_type, DropPoint::BeforeSend);
             if !is_dropped {
+                self.report_message(Side::Local, &message);
                 self.connection.queue_message(message);
                 is_dropped = self.take_scripted_drop(message_type, DropPoint::AfterSend);
             }

@@ -17,6 +17,7 @@ class Fixture:
     def __init__(self):
         self.cluster = cluster = Cluster(limits="allow_anchor_channels = true\n")
         cluster.fund_address(cluster.reserve, 1_000_000, 20)
+        cluster.run_checked("sim-fee-outputs --dir device0")
         cluster.mine_blocks(6)
         for name in cluster.voters + cluster.watchtowers:
             cluster.start_participant(name)

@@ -23,6 +23,7 @@ mod fee_lock;
 mod fee_payment;
 mod fees;
 mod funding;
+mod maintenance;
 mod mempool;
 mod mutual_close;
 mod outputs;

@@ -385,7 +385,7 @@ impl Default for Limits {
             daily_write_off_limit_sat: 250_000,
             allow_anchor_channels: false,
             max_unbudgeted_sat: 500_000,
-            uses_fee_outputs: false,
+            uses_fee_outputs: std::env::var_os("LNQUORUM_FEE_OUTPUTS").is_some(),
         }
     }
 }

@@ -21,6 +21,8 @@ mod rotation;
 #[cfg(feature = "sim")]
 mod sim_console;
 #[cfg(feature = "sim")]
+mod sim_fee_outputs;
+#[cfg(feature = "sim")]
 mod sim_ledger;
 #[cfg(feature = "sim")]
 mod sim_peers;
@@ -90,6 +92,9 @@ pub enum Command {
     /// Fund addresses, mine blocks and drive simulated peers, with commands from standard input.
     #[cfg(feature = "sim")]
     SimConsole(sim_console::Args),
+    /// Pay a cluster's fee outputs on the simulated ledger, so that no watchtower needs to create them.
+    #[cfg(feature = "sim")]
+    SimFeeOutputs(sim_fee_outputs::Args),
     /// Run the simulated regtest ledger.
     #[cfg(feature = "sim")]
     SimLedger(sim_ledger::Args),
@@ -156,6 +161,8 @@ impl Command {
             Self::Completions(args) => completions::run(args, crate::Cli::command()),
             #[cfg(feature = "sim")]
             Self::SimConsole(args) => sim_console::run(args),
+            #[cfg(feature = "sim")]
+            Self::SimFeeOutputs(args) => sim_fee_outputs::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),
             #[cfg(feature = "sim")]

@@ -141,6 +141,33 @@ impl Draft {
         input_weight + compute_wallet_spend_weight(0, self.transaction.output.len() + 1)
     }
 
+    /// Adds `inputs`, which are outputs of `account`.
+    pub fn add_account_inputs(
+        &mut self,
+        cluster: &Cluster,
+        account: Account,
+        inputs: &[WalletInput],
+    ) {
+        let (is_wallet, is_claim) = (account == Account::Wallet, !self.witnesses.is_empty());
+        for input in inputs {
+            let sequence = match is_wallet && (is_claim || input.outpoint.vout == 0) {
+                true => Sequence::from_height(1),
+                false => Sequence::ENABLE_RBF_NO_LOCKTIME,
+            };
+            self.transaction.input.push(TxIn {
+                previous_output: input.outpoint,
+                sequence,
+                ..TxIn::default()
+            });
+            self.prevouts.push(TxOut {
+                value: Amount::from_sat(input.value_sat),
+                script_pubkey: cluster.get_script(account).clone(),
+            });
+            self.witnesses
+                .push(InputWitness::Wallet(cluster.get_account_key(account)));
+        }
+    }
+
     /// Adds `wallet_inputs`, then pays what the outputs and `fee_sat` leave to `destination`, by
     /// default `account`. Returns that remainder; if it is zero, it gets no output.
     ///
@@ -156,23 +183,7 @@ impl Draft {
     ) -> Result<u64, Refusal> {
         let wallet_script = cluster.get_script(account);
         let (is_wallet, is_claim) = (account == Account::Wallet, !self.witnesses.is_empty());
-        for input in wallet_inputs {
-            let sequence = match is_wallet && (is_claim || input.outpoint.vout == 0) {
-                true => Sequence::from_height(1),
-                false => Sequence::ENABLE_RBF_NO_LOCKTIME,
-            };
-            self.transaction.input.push(TxIn {
-                previous_output: input.outpoint,
-                sequence,
-                ..TxIn::default()
-            });
-            self.prevouts.push(TxOut {
-                value: Amount::from_sat(input.value_sat),
-                script_pubkey: wallet_script.clone(),
-            });
-            self.witnesses
-                .push(InputWitness::Wallet(cluster.get_account_key(account)));
-        }
+        self.add_account_inputs(cluster, account, wallet_inputs);
         let sum_values = |outputs: &[TxOut]| {
             outputs
                 .iter()

@@ -8,6 +8,7 @@
 mod caps;
 mod claims;
 mod draft;
+mod maintenance;
 mod remote_balance;
 mod reserve_split;
 mod transfer;
@@ -25,6 +26,9 @@ pub use self::claims::{
 use self::draft::Draft;
 pub use self::draft::{
     PreparedSpend, TAPROOT_OUTPUT_WEIGHT, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight,
+};
+pub use self::maintenance::{
+    MAINTENANCE_FEE_DIVISOR, MAX_CREATED_OUTPUT_COUNT, MIN_MAINTENANCE_CHANGE_SAT, Maintenance,
 };
 pub use self::remote_balance::RemoteBalance;
 pub use self::wallet::build_funding_transaction;
@@ -124,6 +128,8 @@ pub enum Purpose {
     /// Divides one output of the fee reserve into outputs with these values in sat, and change. The
     /// node may not request it.
     ReserveSplit(Vec<u64>),
+    /// Creates and collects fee outputs. The node may not request it.
+    Maintenance(Box<Maintenance>),
 }
 
 /// An output of the wallet.
@@ -150,6 +156,7 @@ impl SpendRequest {
             | Purpose::WithdrawalPayout { .. }
             | Purpose::Drain(_)
             | Purpose::RemoteBalance(_)
+            | Purpose::Maintenance(_)
             | Purpose::ReserveSplit(_) => &[],
         }
     }
@@ -171,8 +178,11 @@ impl SpendRequest {
     /// replace or that a double spend withdraws. Only a shared anchor gets its fee from the wallet.
     pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         Rule::FeeReserve.require(
-            !matches!(self.purpose, Purpose::ReserveSplit(_)),
-            "a watchtower's key for a split of the fee reserve",
+            !matches!(
+                self.purpose,
+                Purpose::ReserveSplit(_) | Purpose::Maintenance(_)
+            ),
+            "a watchtower's key for a maintenance of the fee reserve",
             "the node's key",
         )?;
         let Purpose::Claims(claims) = &self.purpose else {
@@ -228,6 +238,9 @@ impl SpendRequest {
                 claims.inputs.len() + self.wallet_inputs.len()
             }
             Purpose::RemoteBalance(_) => 1,
+            Purpose::Maintenance(maintenance) => {
+                maintenance.iter_collected_inputs().count() + self.wallet_inputs.len()
+            }
             _ => self.wallet_inputs.len(),
         }
     }
@@ -266,6 +279,9 @@ impl SpendRequest {
             Purpose::ReserveSplit(values_sat) => {
                 reserve_split::draft_split(self, values_sat, validation_context)?
             }
+            Purpose::Maintenance(maintenance) => {
+                maintenance.draft_transaction(self, validation_context)?
+            }
             Purpose::Drain(destination) => {
                 wallet::draft_drain(self, destination, validation_context)?
             }
@@ -282,7 +298,7 @@ impl SpendRequest {
             | Purpose::RemoteBalance(_)
             | Purpose::WithdrawalPayout { .. } => false,
             Purpose::Claims(_) => is_pool && !self.wallet_inputs.is_empty(),
-            Purpose::Withdrawal(_) | Purpose::ReserveSplit(_) => is_pool,
+            Purpose::Withdrawal(_) | Purpose::ReserveSplit(_) | Purpose::Maintenance(_) => is_pool,
             Purpose::Drain(_) => true,
         };
         Rule::FeeReserve.require(

@@ -2,40 +2,66 @@
 
 use bitcoin::{Amount, TxOut};
 use lnquorum_protocol::Cluster;
+use lnquorum_protocol::fee_outputs::FeeOutputPlan;
 use lnquorum_protocol::spend::Account;
 
 use crate::ledger::LedgerClient;
 
-/// Twice the limit is deposited, so that forwards continue after the watchtower has paid a fee.
-const OUTPUT_COUNT: u64 = 8;
+const POOL_OUTPUT_COUNT: u64 = 8;
 
-/// Returns the outputs that fill the fee reserve of `cluster`.
+/// Returns the fee outputs of the default plan for `cluster`. Anyone may pay them.
+pub fn build_fee_outputs(cluster: &Cluster) -> Vec<TxOut> {
+    let limits = &cluster.manifest().settings.limits;
+    let total_sat = limits.fee_reserve_sat * u64::from(limits.uses_fee_outputs);
+    let plan = FeeOutputPlan::default().scale_to_total(total_sat, &[]);
+    let build_output = |value_sat| TxOut {
+        value: Amount::from_sat(value_sat),
+        script_pubkey: cluster.get_script(Account::FeeOutput).clone(),
+    };
+    Vec::from_iter(
+        plan.list_missing_values_sat(&[])
+            .into_iter()
+            .map(build_output),
+    )
+}
+
+/// Returns a pool and [`build_fee_outputs`], which together have twice `fee_reserve_sat`.
 pub fn build_reserve_outputs(cluster: &Cluster) -> Vec<TxOut> {
-    let reserve_sat = cluster.manifest().settings.limits.fee_reserve_sat;
-    let output = TxOut {
-        value: Amount::from_sat((2 * reserve_sat).div_ceil(OUTPUT_COUNT)),
+    let fee_outputs = build_fee_outputs(cluster);
+    let pool_sat = 2 * cluster.manifest().settings.limits.fee_reserve_sat
+        - fee_outputs
+            .iter()
+            .map(|output| output.value.to_sat())
+            .sum::<u64>();
+    let pool_output = TxOut {
+        value: Amount::from_sat(pool_sat.div_ceil(POOL_OUTPUT_COUNT)),
         script_pubkey: cluster.get_script(Account::FeeReserve).clone(),
     };
-    vec![
-        output;
-        if reserve_sat == 0 {
-            0
-        } else {
-            OUTPUT_COUNT as usize
-        }
-    ]
+    let pool_count = if pool_sat == 0 { 0 } else { POOL_OUTPUT_COUNT };
+    [vec![pool_output; pool_count as usize], fee_outputs].concat()
+}
+
+/// Returns the number of blocks after which a deposit to the reserve of `cluster` backs HTLCs.
+pub fn count_reserve_blocks(cluster: &Cluster) -> u32 {
+    let limits = &cluster.manifest().settings.limits;
+    if limits.uses_fee_outputs {
+        limits.confirmation_depth
+    } else {
+        1
+    }
 }
 
 impl super::LocalCluster {
-    /// Fills the fee reserve on a ledger that has just started, and mines one block.
+    /// Fills the fee reserve on a ledger that has just started, and mines it to depth.
     pub(super) fn fund_fee_reserve(&self) -> std::io::Result<()> {
         let deposit = async || -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
             let manifest = self.load_coordinator(lnquorum_setup::Name::Node)?.manifest;
-            let outputs = build_reserve_outputs(&Cluster::new(manifest)?);
+            let cluster = Cluster::new(manifest)?;
+            let outputs = build_reserve_outputs(&cluster);
             if !outputs.is_empty() {
                 let ledger = LedgerClient::new(&self.get_ledger_config())?;
                 ledger.fund(&outputs).await?;
-                ledger.mine(1).await?;
+                ledger.mine(count_reserve_blocks(&cluster)).await?;
             }
             Ok(())
         };

@@ -1,0 +1,145 @@
+//! Sorts the outputs of the fee reserve by what the voters' records say about them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Txid};
+use lnquorum_client::SlotRecord;
+use lnquorum_ledger::LedgerView;
+use lnquorum_protocol::fee_outputs::{FeeOutputPlan, list_fee_outputs};
+use lnquorum_protocol::spend::{Account, WalletInput};
+use lnquorum_protocol::{Cluster, Limits, Slot};
+
+/// What a maintenance needs from the records of all slots.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReserveRecords {
+    plan: FeeOutputPlan,
+    /// The outputs of the certified, admitted retirements.
+    retired_outpoints: BTreeSet<OutPoint>,
+    /// The funding outpoints of the channels for which an unresolved budget pays.
+    paid_channels: BTreeSet<OutPoint>,
+    /// See [`ReserveView::backing_sat`].
+    backing_sat: u64,
+}
+
+/// The confirmed outputs of the fee reserve.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ReserveView {
+    /// The published plan.
+    pub plan: FeeOutputPlan,
+    /// The fee outputs that are not retired.
+    pub active_outputs: Vec<WalletInput>,
+    /// The fee outputs of admitted retirements.
+    pub retired_outputs: Vec<WalletInput>,
+    /// The change that no HTLC transaction needs.
+    pub idle_change: Vec<WalletInput>,
+    /// The outputs of the pool.
+    pub pool_outputs: Vec<WalletInput>,
+    /// What the pool must keep unspent for the HTLCs that are from before an upgrade, and have no budget.
+    pub backing_sat: u64,
+    /// The outputs that another transaction than the replaced one spends in the mempool.
+    pub held_outpoints: BTreeSet<OutPoint>,
+}
+
+impl ReserveRecords {
+    /// Summarizes `records`, which cover all slots.
+    pub fn new(
+        records: &BTreeMap<Slot, SlotRecord>,
+        ledger: &dyn LedgerView,
+        limits: &Limits,
+        backing_sat: u64,
+    ) -> Self {
+        let get_state = |slot| Some(&records.get(&slot)?.certified.as_ref()?.state);
+        let plan = get_state(limits.allowance_slot).and_then(|state| state.fee_output_plan.clone());
+        let mut summary = Self {
+            plan: plan.as_deref().cloned().unwrap_or_default(),
+            backing_sat,
+            ..Self::default()
+        };
+        for state in records.keys().filter_map(|&slot| get_state(slot)) {
+            for budget in &state.budgets {
+                if budget.is_retirement() && budget.is_admitted {
+                    let outpoints = budget.outputs.iter().map(|output| output.outpoint);
+                    summary.retired_outpoints.extend(outpoints);
+                }
+                // A pending step may admit a request, so an unadmitted one counts too.
+                if let Some(incoming) = &state.channel
+                    && let Some(paid_state) = budget.get_paid_slot(state.slot).and_then(get_state)
+                    && let Some(paid) = &paid_state.channel
+                    && !budget.is_resolved(incoming, Some(paid), ledger, limits)
+                {
+                    (summary.paid_channels).insert(paid.parameters().funding_outpoint);
+                }
+            }
+        }
+        summary
+    }
+
+    /// Returns the spends of the outputs of the closes of [`Self::paid_channels`], which include their
+    /// anchor spends, unless `ledger` still searches for one.
+    fn list_close_spends(&self, ledger: &dyn LedgerView) -> Option<BTreeSet<Txid>> {
+        let mut txids = BTreeSet::new();
+        for funding_outpoint in &self.paid_channels {
+            ledger.is_history_known(funding_outpoint).then_some(())?;
+            if let Some(close) = ledger.get_spend(funding_outpoint) {
+                let txid = close.transaction.compute_txid();
+                let spends = (0..close.transaction.output.len() as u32)
+                    .filter_map(|vout| ledger.get_spend(&OutPoint { txid, vout }));
+                txids.extend(spends.map(|spend| spend.transaction.compute_txid()));
+            }
+        }
+        Some(txids)
+    }
+}
+
+impl ReserveView {
+    /// Returns `None` while `ledger` may lack some outputs.
+    pub fn read(
+        records: &ReserveRecords,
+        cluster: &Cluster,
+        ledger: &dyn LedgerView,
+        limits: &Limits,
+    ) -> Option<Self> {
+        ledger.is_balance_known().then_some(())?;
+        let list_outputs = |account, min_depth| {
+            let outputs = ledger.list_unspent_outputs(cluster.get_script(account));
+            Vec::from_iter(
+                (outputs.into_iter())
+                    .filter_map(|(input, depth)| (depth >= min_depth).then_some(input)),
+            )
+        };
+        let (retired_outputs, active_outputs) = (list_fee_outputs(ledger, cluster, 1).into_iter())
+            .partition(|output| records.retired_outpoints.contains(&output.outpoint));
+        let mut idle_change = list_outputs(Account::FeeChange, limits.confirmation_depth);
+        if !idle_change.is_empty() {
+            let needed = records.list_close_spends(ledger);
+            idle_change.retain(|input| {
+                (needed.as_ref()).is_some_and(|txids| !txids.contains(&input.outpoint.txid))
+            });
+        }
+        Some(Self {
+            plan: records.plan.clone(),
+            active_outputs,
+            retired_outputs,
+            idle_change,
+            pool_outputs: list_outputs(Account::FeeReserve, 1),
+            backing_sat: records.backing_sat,
+            held_outpoints: BTreeSet::new(),
+        })
+    }
+
+    /// Returns the total of the outputs outside the pool.
+    pub fn sum_split_sat(&self) -> u64 {
+        (self.active_outputs.iter())
+            .chain(&self.retired_outputs)
+            .chain(&self.idle_change)
+            .map(|input| input.value_sat)
+            .sum()
+    }
+
+    /// Yields the outputs that a maintenance may spend.
+    pub fn iter_spendable(&self) -> impl Iterator<Item = &WalletInput> {
+        (self.pool_outputs.iter())
+            .chain(&self.retired_outputs)
+            .chain(&self.idle_change)
+    }
+}

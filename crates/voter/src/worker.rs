@@ -23,6 +23,7 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
             | Request::CheckSecrets(_)
             | Request::GetOverview
             | Request::GetReserveOutputs
+            | Request::GetFreeFeeOutputs
             | Request::GetReport(_)
             | Request::GetOwnRecords(_)
             | Request::DeliverReport(_)

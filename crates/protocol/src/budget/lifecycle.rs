@@ -7,16 +7,21 @@ use super::{Budget, BudgetPurpose};
 use crate::ledger::LedgerView;
 use crate::{Channel, HtlcRouting, Limits, SlotState, ValidationContext};
 
+impl Channel {
+    /// Tells whether the incoming HTLC `htlc_id` is finished, or can never get a route.
+    pub fn is_finished_or_barred(&self, htlc_id: u64) -> bool {
+        self.is_incoming_finished(htlc_id)
+            || (self.find_htlc(Side::Remote, htlc_id))
+                .is_some_and(|live| live.link == HtlcRouting::Unroutable)
+    }
+}
+
 impl Budget {
     /// Tells whether the HTLC has ended off chain. `paid` is from a certified state of
     /// [`Self::get_paid_slot`], which for an incoming budget must not precede the request.
     pub fn is_obsolete(&self, paid: &Channel) -> bool {
         match self.purpose {
-            BudgetPurpose::Incoming(htlc) => {
-                paid.is_incoming_finished(htlc.id)
-                    || (paid.find_htlc(Side::Remote, htlc.id))
-                        .is_some_and(|live| live.link == HtlcRouting::Unroutable)
-            }
+            BudgetPurpose::Incoming(htlc) => paid.is_finished_or_barred(htlc.id),
             BudgetPurpose::Outgoing(_, route) => {
                 paid.is_forward_released(route.ticket)
                     || (paid.tickets.fulfilled.iter()).any(|item| item.ticket == route.ticket)

@@ -8,6 +8,10 @@ use crate::{Channel, Limits};
 /// The least amount of a forward or a received payment that needs a budget.
 pub const MIN_BUDGETED_SAT: u64 = 6_000;
 
+/// An unfinished HTLC without a budget counts against [`Limits::max_unbudgeted_sat`] for this many blocks
+/// after its expiry, which bounds the loss of one day.
+pub const UNBUDGETED_EXPIRY_BLOCKS: u32 = 144;
+
 /// The most outputs of one budget.
 pub const MAX_BUDGET_OUTPUT_COUNT: usize = 4;
 

@@ -79,6 +79,12 @@ impl BudgetIndex {
         entries
     }
 
+    /// Tells whether any request names `outpoint`.
+    pub fn has_output(&self, outpoint: OutPoint) -> bool {
+        let mut entries = (self.output_counts).range((outpoint, 0)..=(outpoint, Slot::MAX));
+        entries.next().is_some()
+    }
+
     /// Yields the slots whose requests name `outpoint`, apart from one request of `own_slot`.
     pub fn iter_other_slots(
         &self,

@@ -10,13 +10,15 @@ use lnquorum_crypto::Digest;
 
 use super::records::Records;
 use super::{Context, Reply, Voter};
-use crate::spend::Account;
+use crate::fee_outputs::{MIN_FEE_OUTPUT_SAT, list_fee_outputs};
+use crate::ledger::MAX_LISTED_OUTPUT_COUNT;
+use crate::spend::{Account, WalletInput};
 use crate::transition::require_evidence;
 use crate::{
     AdmissionStatement, Budget, BudgetId, BudgetQuery, BudgetVerdict, BudgetVerdicts, CloseRecord,
     CloseRequest, END_DEPTH, EndStatement, FeeOutput, MAX_BUDGET_COUNT, MAX_TIP_AGE_S, Missing,
     Operation, Refusal, Response, Rule, Slot, SlotState, Step, Transition, ValidationContext, Vote,
-    check_funding, fee_outputs::MIN_FEE_OUTPUT_SAT,
+    check_funding,
 };
 
 /// The farthest expiry of a budget that gets a statement, in multiples of `max_expiry_distance_blocks`.
@@ -97,6 +99,15 @@ impl Voter {
             report: self.read_record(slot)?,
             source_slots,
         })))
+    }
+
+    pub(super) fn list_free_outputs(&self, context: &Context) -> Vec<WalletInput> {
+        let depth = self.get_settings().limits.confirmation_depth;
+        let mut outputs = list_fee_outputs(context.ledger, &self.cluster, depth);
+        let records = self.records.lock();
+        outputs.retain(|output| !records.budget_index.has_output(output.outpoint));
+        outputs.truncate(MAX_LISTED_OUTPUT_COUNT);
+        outputs
     }
 
     fn judge_admission(

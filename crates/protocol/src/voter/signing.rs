@@ -159,12 +159,12 @@ impl Voter {
                 |live| self.check_daily_limit(state.slot, live, validation_context),
             )?;
             // The node has this statement in any case, so a refusal would only block a retransmission.
-            if is_signed {
-                return Ok(());
+            if !is_signed {
+                check_settings_versions(state, validation_context, earlier_format, |version| {
+                    self.records.lock().administration.get_settings(version)
+                })?;
             }
-            check_settings_versions(state, validation_context, earlier_format, |version| {
-                self.records.lock().administration.get_settings(version)
-            })
+            self.charge_unbudgeted_forwards(state, is_signed, validation_context)
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
         if let Some(statement) = statement {

@@ -39,7 +39,8 @@ pub struct Coordinator {
     /// With the keys of all devices, new points are the endorsed share points of a step that format 2
     /// left pending. Initially none.
     pub format_2_keys: Option<Vec<GroupKeys>>,
-    /// Whether a request for a signature first adds its entries to the allowance table. Initially so.
+    /// Whether routes get budgets, and a request for a signature first adds its entries to the allowance
+    /// table. Initially so.
     pub maintains_allowances: bool,
     /// The devices' signatures on each offer statement, by its digest.
     pub(super) statements: BTreeMap<Digest, BTreeMap<VoterIndex, Vote>>,
@@ -271,6 +272,7 @@ impl Coordinator {
         step: &PreparedStep,
         get_outputs: impl Fn(VoterIndex) -> Option<OutputRequest>,
     ) -> Ballot {
+        self.back_offers(step.signed.step.header.slot, &step.signed.step.operations);
         let mut ballot = Ballot::default();
         for colluder in &self.colluders {
             let vote = colluder.vote_on_step(step.signed.step.header);
@@ -352,7 +354,8 @@ impl Coordinator {
         let ballot = self.collect_votes(&step);
         let certified = self.certify_step(&step, &ballot)?;
         self.deliver_certificate(&certified);
-        Ok(certified.state.clone())
+        self.back_new_routes(slot, &step.signed.step.operations);
+        self.get_state(slot)
     }
 
     /// Certifies a step under the rules of format 4 with the keys of `voters`, and gives the targets its state.

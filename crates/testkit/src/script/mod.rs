@@ -7,6 +7,7 @@
 
 mod allowances;
 mod ballots;
+mod budgets;
 mod channel;
 mod colluder;
 mod coordinator;
@@ -23,6 +24,7 @@ use lnquorum_channel::ChannelError;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::{Missing, Refusal, Request, Response, Rule, VoterIndex};
 
+pub use budgets::BudgetBallot;
 pub use channel::{ScriptedChannel, build_add, build_preimage};
 pub use colluder::Colluder;
 pub use coordinator::{Ballot, Coordinator, PreparedStep};

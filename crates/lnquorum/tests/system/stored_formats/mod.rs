@@ -206,6 +206,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Epoch(_)
             | StoredRecord::Promise(..)
             | StoredRecord::Offers(..)
+            | StoredRecord::UnbudgetedForwards(..)
             | StoredRecord::LostState(_) => {}
         }
         Ok(())

@@ -1,0 +1,125 @@
+//! When a request leaves its state, which frees its outputs.
+
+use bitcoin::hashes::Hash;
+use lnquorum_protocol::{END_DEPTH, Update};
+use lnquorum_testkit::script::build_preimage;
+
+use super::*;
+use crate::lagging_ledger::close_channel;
+
+#[test]
+fn budget_of_a_live_htlc_does_not_end() {
+    let mut fixture = Fixture::start();
+    let [(incoming_id, _), (outgoing_id, _)] = fixture.back_forward();
+    let assert_live = |node: &mut Coordinator, id, slot| {
+        assert_withheld(
+            node.collect_end_statements(INCOMING_SLOT, id),
+            build_conflict(slot),
+        );
+    };
+    assert_live(&mut fixture.node, outgoing_id, OUTGOING_SLOT);
+    fixture.offer_forward(0).unwrap();
+    let (node, [incoming, outgoing, _]) = (&mut fixture.node, &mut fixture.channels);
+    // The peer's failure is revocable until it has revoked the commitment with the HTLC.
+    (outgoing.hold_local(node, vec![Update::Fail { htlc_id: 0 }])).unwrap();
+    assert_live(node, outgoing_id, OUTGOING_SLOT);
+    outgoing.settle(node).unwrap();
+    node.end_budget(INCOMING_SLOT, outgoing_id).unwrap();
+
+    let (htlc_id, preimage) = (0, build_preimage(0));
+    (incoming.sign_remote(node, vec![Update::Fulfill { htlc_id, preimage }])).unwrap();
+    assert_live(node, incoming_id, INCOMING_SLOT);
+    incoming.settle(node).unwrap();
+    node.end_budget(INCOMING_SLOT, incoming_id).unwrap();
+    assert_eq!(node.get_state(INCOMING_SLOT).unwrap().budgets, []);
+}
+
+#[test]
+fn only_a_certified_state_makes_a_budget_obsolete() {
+    let mut fixture = Fixture::start();
+    let id = fixture.request_output(INCOMING_SLOT, fixture.create_output(OUTPUT_SAT));
+    let operations = vec![Operation::BarRoutes { htlc_id: 0 }];
+    fixture.propose_step(&HONEST_VOTERS, INCOMING_SLOT, operations.clone());
+    let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, build_conflict(INCOMING_SLOT));
+    let state = fixture.node.submit(INCOMING_SLOT, operations).unwrap();
+    assert_eq!(state.budgets.len(), 1);
+    let mut statements = (fixture.node)
+        .collect_end_statements(INCOMING_SLOT, id)
+        .statements;
+    statements.votes.truncate(4);
+    let operations = vec![Operation::EndBudgets(vec![statements])];
+    assert_refused(
+        fixture.node.submit(INCOMING_SLOT, operations),
+        "invalid request",
+    );
+    fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
+}
+
+/// A watchtower may have signed a spend of the outputs before the ticket was cancelled.
+#[test]
+fn obsolete_budget_of_a_closed_channel_does_not_end() {
+    let mut fixture = Fixture::start();
+    let [_, (id, _)] = fixture.back_forward();
+    let node = &mut fixture.node;
+    node.record_close(OUTGOING_SLOT).unwrap();
+    node.submit(OUTGOING_SLOT, vec![Operation::CancelTicket(0)])
+        .unwrap();
+    assert_withheld(
+        node.collect_end_statements(INCOMING_SLOT, id),
+        "sign watermark",
+    );
+    close_channel(&fixture.cluster, &fixture.channels[1]);
+    fixture.mine_to_height(INCOMING_EXPIRY + END_DEPTH);
+    let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, "sign watermark");
+}
+
+#[test]
+fn close_after_the_end_statements_stalls_no_other_channel() {
+    let mut fixture = Fixture::start();
+    let [_, (id, _)] = fixture.back_forward();
+    let node = &mut fixture.node;
+    node.submit(OUTGOING_SLOT, vec![Operation::CancelTicket(0)])
+        .unwrap();
+    let statements = node.collect_end_statements(INCOMING_SLOT, id).statements;
+    node.record_close(OUTGOING_SLOT).unwrap();
+    node.submit(INCOMING_SLOT, vec![Operation::EndBudgets(vec![statements])])
+        .unwrap();
+}
+
+#[test]
+fn spent_budget_ends_at_100_confirmations() {
+    let mut fixture = Fixture::start();
+    let [(id, output), _] = fixture.back_forward();
+    fixture.node.record_close(INCOMING_SLOT).unwrap();
+    fixture.spend_output(output.outpoint);
+    fixture.cluster.ledger.mine(END_DEPTH - 2);
+    let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, build_conflict(INCOMING_SLOT));
+    fixture.cluster.ledger.mine(1);
+    fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
+}
+
+/// The node knows the outpoint of an unconfirmed output. It could keep end statements until that backs a
+/// forward.
+#[test]
+fn request_for_a_future_output_does_not_end() {
+    let mut fixture = Fixture::start();
+    let output = FeeOutput {
+        outpoint: OutPoint::new(bitcoin::Txid::from_byte_array([1; 32]), 0),
+        value_sat: OUTPUT_SAT,
+    };
+    let id = fixture.request_output(INCOMING_SLOT, output);
+    let node = &mut fixture.node;
+    let retirement_id = (node.request_budget(0, BudgetTarget::Retirement, vec![output])).unwrap();
+    fixture.cluster.ledger.mine(END_DEPTH);
+    assert_withheld(
+        node.collect_end_statements(INCOMING_SLOT, id),
+        build_conflict(INCOMING_SLOT),
+    );
+    assert_withheld(
+        node.collect_end_statements(0, retirement_id),
+        Missing::Ledger,
+    );
+}

@@ -60,7 +60,7 @@ pub use log::store_log::StoreLog;
 pub use options::ClientOptions;
 pub use preimages::{PreimageListing, RecordedPreimages};
 pub use receipts::{PartDecision, PartRecord, ReceiptStatus, ReportedReceipts};
-pub use records::SlotRecord;
+pub use records::{ClosedRecords, SlotRecord};
 pub use signing::outputs::{CommitmentSignatures, PendingOutput, RevocationSecret};
 pub use steps::request::StepRequest;
 pub use steps::submission::{CertifiedStep, Note, ResumedSlot};

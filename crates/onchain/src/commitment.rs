@@ -69,7 +69,7 @@ impl Broadcaster<'_> {
     }
 
     /// Asks the ledger, because the view may lack the block that took a commitment out of the mempool.
-    async fn is_confirmed(&self, anchor: OutPoint) -> bool {
+    pub async fn is_confirmed(&self, anchor: OutPoint) -> bool {
         let outputs = self.rpc.get_unspent_outputs(&[anchor]).await;
         outputs.is_ok_and(|outputs| outputs.iter().any(Option::is_some))
     }
@@ -109,6 +109,9 @@ impl Broadcaster<'_> {
             stake_cap_sat,
             self.height,
         );
+        if (self.pay_close_from_budgets(commitment, &anchor, &close, child)).await? {
+            return Ok(());
+        }
         let Some(mut target) = self
             .compute_fee_target(child, close.spender, &contested, close.deadline)
             .await

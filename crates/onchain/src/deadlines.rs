@@ -66,6 +66,12 @@ pub(super) fn compute_commitment_deadline(claim_height: u32, limits: &Limits) ->
     claim_height.saturating_sub(limits.min_expiry_gap_blocks / 4)
 }
 
+/// Returns the number of blocks in which a claim with a budget rises to its cap. An HTLC's claim reaches
+/// it as many before its deadline.
+pub(super) fn count_escalation_blocks(limits: &Limits) -> u32 {
+    (limits.min_expiry_gap_blocks / 8).max(1)
+}
+
 /// Inverts [`compute_commitment_deadline`].
 pub(super) fn compute_claim_height(commitment_deadline: u32, limits: &Limits) -> u32 {
     commitment_deadline.saturating_add(limits.min_expiry_gap_blocks / 4)

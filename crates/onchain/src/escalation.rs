@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{FeeRate, OutPoint};
+use lnquorum_ledger::MempoolEntry;
 use parking_lot::Mutex;
 
 /// Within this distance of its deadline, a claim that misses a block is replaced.
@@ -25,6 +26,15 @@ pub(super) fn is_urgent(height: u32, deadline: Option<u32>) -> bool {
 pub(super) struct FeeAttempt {
     pub feerate: FeeRate,
     pub height: u32,
+}
+
+impl From<&MempoolEntry> for FeeAttempt {
+    fn from(entry: &MempoolEntry) -> Self {
+        Self {
+            feerate: entry.compute_feerate(),
+            height: entry.height,
+        }
+    }
 }
 
 /// The rise of a feerate that was not enough, towards the cap at the deadline.

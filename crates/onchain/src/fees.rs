@@ -168,6 +168,18 @@ fn compute_eviction_fee_sat(
     (evicted_sat + increment_sat).max(same_feerate_sat.max(chunk_fee_sat).saturating_add(1))
 }
 
+/// Returns the lowest fee at which a claim of `weight` replaces all `conflicts`, or 0 without any.
+pub(super) fn compute_replacement_fee_sat(
+    conflicts: &[MempoolEntry],
+    terms: &ClaimCosts,
+    weight: u64,
+) -> u64 {
+    let evicted_sat = (conflicts.iter().map(|entry| entry.fees.descendant.to_sat())).sum();
+    (conflicts.iter())
+        .map(|entry| compute_eviction_fee_sat(entry, evicted_sat, terms, weight))
+        .fold(0, u64::max)
+}
+
 /// What a new transaction must pay.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct FeeTarget {
@@ -264,14 +276,8 @@ impl FeeTarget {
         let package_fee_sat = compute_fee_sat(feerate, weight)
             + missing_fee_sat
             + compute_fee_sat(feerate, terms.parent_weight).saturating_sub(terms.parent_fee_sat);
-        let conflicts = self.evicted.iter().chain(&self.preempted);
-        let evicted_sat = (conflicts
-            .clone()
-            .map(|entry| entry.fees.descendant.to_sat()))
-        .sum();
-        let replacement_fee_sat = conflicts
-            .map(|entry| compute_eviction_fee_sat(entry, evicted_sat, terms, weight))
-            .fold(0, u64::max);
+        let conflicts = Vec::from_iter(self.evicted.into_iter().chain(self.preempted));
+        let replacement_fee_sat = compute_replacement_fee_sat(&conflicts, terms, weight);
         (replacement_fee_sat <= terms.max_fee_sat)
             .then(|| package_fee_sat.clamp(replacement_fee_sat, terms.max_fee_sat))
     }

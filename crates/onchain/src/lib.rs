@@ -8,6 +8,7 @@ mod backend;
 mod broadcast;
 mod budget;
 mod budget_file;
+mod budgets;
 mod change_split;
 mod claimable_file;
 mod client_backend;

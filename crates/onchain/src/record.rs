@@ -274,7 +274,7 @@ impl ChannelRecord {
             .collect()
     }
 
-    fn list_pending_operations(&self) -> impl Iterator<Item = &Operation> {
+    pub(super) fn list_pending_operations(&self) -> impl Iterator<Item = &Operation> {
         self.pending_steps
             .iter()
             .flat_map(|signed| &signed.step.operations)

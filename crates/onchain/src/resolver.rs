@@ -15,6 +15,7 @@ use lnquorum_protocol::{Backing, Channel, Evidence, Limits, Slot, Source, Ticket
 use parking_lot::Mutex;
 
 use crate::broadcast::Broadcaster;
+use crate::budgets::{ChannelBudgets, RecordedClose};
 use crate::closing::{Closing, ClosingKind};
 use crate::commitment::PendingClose;
 use crate::deadlines::compute_commitment_deadline;
@@ -34,6 +35,7 @@ const FINAL_DEPTH: u32 = 100;
 #[derive(Default)]
 pub(super) struct PassCache {
     pub status: Option<ResolutionStatus>,
+    pub recorded_close: Option<RecordedClose>,
     signed_commitment: Option<SignedClose>,
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
@@ -153,6 +155,7 @@ impl<'a> Pass<'a> {
             limits,
             height,
             role,
+            budgets: const { &ChannelBudgets::EMPTY },
             demand: match role {
                 Role::Node => ReserveDemand::default(),
                 Role::Watchtower | Role::Recovery => wallet.fee_budget.get_demand(height, || {
@@ -179,15 +182,25 @@ impl<'a> Pass<'a> {
         {
             return Ok(txid);
         }
+        let budgets = match self.deadline {
+            Some(_) => self.load_budgets(None, broadcaster.limits).await,
+            None => ChannelBudgets::EMPTY,
+        };
+        let broadcaster = &Broadcaster {
+            budgets: &budgets,
+            ..*broadcaster
+        };
         let close = self.assess_close(broadcaster, spender).await;
-        if let Some(txid) = spender
-            && (broadcaster
-                .compute_fee_target(spender, None, &[], close.deadline)
-                .await
-                .is_none()
-                || spends_anchors && self.bump_commitment(broadcaster, txid, close).await?)
-        {
-            return Ok(txid);
+        if let Some(txid) = spender {
+            let target = broadcaster.compute_fee_target(spender, None, &[], close.deadline);
+            // With budgets, the feerate of a commitment rises even if it pays the estimate.
+            let is_sufficient = target.await.is_none()
+                && (budgets.is_empty() || !broadcaster.is_commitment(txid).await);
+            if is_sufficient
+                || spends_anchors && self.bump_commitment(broadcaster, txid, close).await?
+            {
+                return Ok(txid);
+            }
         }
         let signed = self.sign_commitment().await?;
         let point = signed.certificate.commitment.content.per_commitment_point;
@@ -248,6 +261,7 @@ impl<'a> Pass<'a> {
             &preimages,
             &self.scheduler.list_routes_into(self.slot),
             limits.compute_min_claimable_sat(estimate.get_lower_bound()),
+            broadcaster.budgets,
         );
         PendingClose {
             spender,
@@ -570,13 +584,15 @@ impl<'a> Pass<'a> {
 
         let claimable = std::mem::take(&mut outputs.claimable);
         let claimable_sat: u64 = claimable.iter().map(|output| output.input.value_sat).sum();
-        let result = self
-            .claim_outputs(
-                &self.build_broadcaster(record, limits, height),
-                closing,
-                claimable,
-            )
-            .await;
+        let budgets = match claimable.iter().any(|output| output.share_key.is_some()) {
+            true => self.load_budgets(Some(&closing.transaction), limits).await,
+            false => ChannelBudgets::EMPTY,
+        };
+        let broadcaster = Broadcaster {
+            budgets: &budgets,
+            ..self.build_broadcaster(record, limits, height)
+        };
+        let result = self.claim_outputs(&broadcaster, closing, claimable).await;
         let abandoned_sat = *result.as_ref().unwrap_or(&0);
         let pending_sat = outputs.waiting_sat + claimable_sat - abandoned_sat;
         let awaits_only_preimages = is_at_depth

@@ -12,26 +12,11 @@ use lnquorum_client::SlotRecord;
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::spend::{ClaimCosts, HTLC_TRANSACTION_WEIGHT};
 use lnquorum_protocol::{
-    ActiveTables, Allowance, AllowanceTable, Channel, Cluster, Limits, LiveHtlc, Operation,
-    ShareAssignment, Slot, SlotState, Ticket, compute_share_sat,
+    ActiveTables, Allowance, AllowanceTable, Channel, Cluster, Limits, Operation, ShareAssignment,
+    Slot, SlotState, compute_share_sat,
 };
 
-/// An HTLC of one channel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum ShareKey {
-    /// With the peer's id.
-    Incoming(u64),
-    Outgoing(Ticket),
-}
-
-impl ShareKey {
-    pub fn from_htlc(live: &LiveHtlc) -> Self {
-        live.get_backing()
-            .map_or(Self::Incoming(live.htlc.id), |(ticket, _)| {
-                Self::Outgoing(ticket)
-            })
-    }
-}
+pub(super) use crate::budgets::HtlcKey as ShareKey;
 
 /// A part of one allowance.
 #[derive(Clone, Copy)]

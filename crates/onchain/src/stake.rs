@@ -11,6 +11,7 @@ use lnquorum_protocol::{
 };
 
 use crate::ChannelRecord;
+use crate::budgets::{ChannelBudgets, HtlcKey};
 use crate::preimages::IncomingPreimages;
 use crate::record::get_protected_msat;
 
@@ -68,27 +69,31 @@ impl ClaimableHtlcs {
     }
 
     /// Returns the stake of the channel of `record`. `routes` lead into it, and the record may lack
-    /// their HTLCs. An HTLC below `min_htlc_sat` is lost in any case.
+    /// their HTLCs. An HTLC below `min_htlc_sat` is lost in any case, unless it has one of `budgets`.
     pub fn compute_stake(
         &self,
         record: &ChannelRecord,
         preimages: &IncomingPreimages,
         routes: &[Route],
         min_htlc_sat: u64,
+        budgets: &ChannelBudgets,
     ) -> Stake {
-        let is_worth_claiming = |amount_msat: &u64| amount_msat / 1000 >= min_htlc_sat;
+        let is_worth_claiming = |key: HtlcKey, amount_msat: u64| {
+            amount_msat / 1000 >= min_htlc_sat || budgets.has_budget(key)
+        };
         let channel = record.state.channel.as_ref();
         let gross_balance_msat = channel.map_or(0, |channel| channel.local_balance_msat);
         let mut balance_msat = gross_balance_msat;
         let mut incoming_msat = 0u64;
         for live in record.list_live_htlcs() {
+            let key = HtlcKey::from_htlc(live);
             match live.htlc.offerer {
-                Side::Local if !is_worth_claiming(&live.htlc.amount_msat) => {
+                Side::Local if !is_worth_claiming(key, live.htlc.amount_msat) => {
                     balance_msat = balance_msat.saturating_sub(live.htlc.amount_msat);
                 }
                 Side::Remote if self.htlcs.contains(&live.htlc) => {
-                    let amount_msat = Some(get_protected_msat(live, preimages));
-                    incoming_msat += amount_msat.filter(is_worth_claiming).unwrap_or(0);
+                    let amount_msat = get_protected_msat(live, preimages);
+                    incoming_msat += amount_msat * u64::from(is_worth_claiming(key, amount_msat));
                 }
                 _ => {}
             }
@@ -97,12 +102,14 @@ impl ClaimableHtlcs {
             .filter(|offered| !offered.is_fulfilled)
             .map(|offered| {
                 let is_forward = matches!(offered.backing, Backing::Forward(_));
-                (offered.amount_msat, is_forward)
+                (offered.ticket, offered.amount_msat, is_forward)
             })
-            .chain(routes.iter().map(|route| (route.amount_msat, true)));
+            .chain((routes.iter()).map(|route| (route.ticket, route.amount_msat, true)));
         // Pending steps and routes can name any amount, but our balance pays for every real offer.
-        let offered = Vec::from_iter(offered.filter(|(amount_msat, _)| {
-            is_worth_claiming(amount_msat) && *amount_msat <= gross_balance_msat + incoming_msat
+        let offered = Vec::from_iter(offered.filter_map(|(ticket, amount_msat, is_forward)| {
+            (is_worth_claiming(HtlcKey::Outgoing(ticket), amount_msat)
+                && amount_msat <= gross_balance_msat + incoming_msat)
+                .then_some((amount_msat, is_forward))
         }));
         let forward_msat = (offered.iter().filter(|(_, is_forward)| *is_forward))
             .map(|(amount_msat, _)| *amount_msat)

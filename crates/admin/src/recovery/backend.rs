@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bitcoin::Transaction;
-use lnquorum_client::{Client, SignedClose};
+use lnquorum_client::{Client, ClosedRecords, SignedClose};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::{Purpose, SpendRequest};
@@ -75,6 +75,19 @@ impl Backend for RecoveryBackend {
             .await?;
         ChannelRecord::from_slot_record(record).ok_or_else(|| {
             OnChainError::Unavailable(format!("no device reported a state of slot {slot}"))
+        })
+    }
+
+    /// Frozen devices vote on no step and sign no end of a budget, and one of them is in any update quorum.
+    async fn record_close(&self, slot: Slot) -> Result<ClosedRecords, OnChainError> {
+        let record = (self.client.read_record_from(slot, self.get_device_count())).await?;
+        let mut source_states = self.client.list_states();
+        source_states.retain(|state| {
+            (state.budgets.iter()).any(|budget| budget.get_paid_slot(state.slot) == Some(slot))
+        });
+        Ok(ClosedRecords {
+            record,
+            source_states,
         })
     }
 

@@ -148,12 +148,12 @@ impl Client {
         }
     }
 
-    fn require_newest_commitment(&self, slot: Slot) -> Result<LocalCommitment> {
+    pub(crate) fn require_newest_commitment(&self, slot: Slot) -> Result<LocalCommitment> {
         Ok(ClosingVersion::from_state(&*self.require_state(slot)?)?.commitment)
     }
 
     /// Signs a request to close with `commitment`, after which this client proposes no step on its slot.
-    fn request_close(&self, commitment: &LocalCommitment) -> Result<Arc<CloseRequest>> {
+    pub(crate) fn request_close(&self, commitment: &LocalCommitment) -> Result<Arc<CloseRequest>> {
         let id = commitment.compute_id();
         let request = Arc::new(CloseRequest {
             commitment: id,

@@ -58,8 +58,8 @@ impl Limits {
         htlc: &Htlc,
         outgoing: Option<&Channel>,
     ) -> u64 {
-        let weight = compute_largest_weight(channel)
-            .max(compute_largest_weight(outgoing.unwrap_or(channel)))
+        let weight = (channel.compute_max_commitment_weight())
+            .max(outgoing.unwrap_or(channel).compute_max_commitment_weight())
             + MAX_CLAIMS_WEIGHT;
         let max_fee_sat = weight * u64::from(self.max_bump_feerate_per_kw) / 1000;
         let max_share_sat = compute_max_share_sat(htlc);
@@ -74,12 +74,12 @@ impl Channel {
         let dust_limit_sat = self.parameters().local_config.dust_limit_sat;
         !needs_budget(amount_msat) && !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
     }
-}
 
-/// Returns the weight of a commitment of `channel` with all HTLCs that both parties accept.
-fn compute_largest_weight(channel: &Channel) -> u64 {
-    let parameters = channel.parameters();
-    let configs = [&parameters.local_config, &parameters.remote_config];
-    let htlc_counts = configs.map(|config| usize::from(config.max_accepted_htlcs));
-    compute_commitment_weight(htlc_counts.iter().sum())
+    /// Returns the weight of a commitment with all HTLCs that both parties accept.
+    pub fn compute_max_commitment_weight(&self) -> u64 {
+        let parameters = self.parameters();
+        let configs = [&parameters.local_config, &parameters.remote_config];
+        let htlc_counts = configs.map(|config| usize::from(config.max_accepted_htlcs));
+        compute_commitment_weight(htlc_counts.iter().sum())
+    }
 }

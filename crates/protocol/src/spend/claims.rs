@@ -14,8 +14,8 @@ use super::{
     compute_wallet_spend_weight,
 };
 use crate::{
-    Channel, InvalidRequest, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState,
-    ValidationContext,
+    BUDGET_CHANGE_SAT, Channel, InvalidRequest, Limits, Refusal, RemoteSecret, Rule, Slot,
+    SlotState, ValidationContext,
 };
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
@@ -98,13 +98,36 @@ impl ClaimCosts {
 impl ChannelClaims {
     /// Returns the weights and the fee cap of these claims on the channel with `state`.
     pub fn compute_terms(&self, state: &SlotState, limits: &Limits) -> Result<ClaimCosts, Refusal> {
-        Ok(self.draft_inputs(state, limits)?.1)
+        Ok(self.draft_inputs(state, limits, Account::Wallet)?.1)
+    }
+
+    /// Like [`Self::compute_terms`], if fee outputs or their change pay the fee.
+    pub fn compute_budget_terms(
+        &self,
+        state: &SlotState,
+        limits: &Limits,
+    ) -> Result<ClaimCosts, Refusal> {
+        Ok(self.draft_inputs(state, limits, Account::FeeOutput)?.1)
     }
 
     /// Tells whether the change of `account` may be split. The node could pin any transaction
     /// but a BIP 431 child through a second output of the wallet.
     pub fn may_split_change(&self, account: Account) -> bool {
-        account == Account::FeeReserve || self.is_shared_anchor_spend()
+        account != Account::Wallet || self.is_shared_anchor_spend()
+    }
+
+    /// Returns the account that gets the change of `account`. That of an anchor spend is still needed for
+    /// the HTLC transaction, so neither a new budget nor a claim from the pool may get it.
+    fn select_change_account(&self, account: Account) -> Account {
+        match account {
+            Account::Wallet | Account::FeeReserve => account,
+            Account::FeeOutput | Account::FeeChange if self.is_anchor_spend() => Account::FeeChange,
+            Account::FeeOutput | Account::FeeChange => Account::FeeReserve,
+        }
+    }
+
+    fn is_anchor_spend(&self) -> bool {
+        self.inputs.iter().any(|input| input.claim.is_anchor())
     }
 
     /// Tells whether the only claim is that of a shared anchor.
@@ -116,6 +139,7 @@ impl ChannelClaims {
         &self,
         state: &SlotState,
         limits: &Limits,
+        account: Account,
     ) -> Result<(Draft, ClaimCosts), Refusal> {
         let channel = state.get_channel()?;
         let context = &channel.setup.context;
@@ -163,7 +187,7 @@ impl ChannelClaims {
         } = &self.key
         {
             self.check_commitment(channel, commitment)?;
-            if self.inputs.iter().any(|input| input.claim.is_anchor()) {
+            if self.is_anchor_spend() {
                 let values = commitment.output.iter().map(|output| output.value.to_sat());
                 stake_sat = compute_max_stake_sat(channel);
                 // The requester chooses the witness, so its size must not raise the cap.
@@ -171,7 +195,9 @@ impl ChannelClaims {
                 terms.parent_fee_sat =
                     values.fold(context.parameters().funding_sat, u64::saturating_sub);
             }
-            wallet_paid_weight = Some(terms.weight + terms.parent_weight + WALLET_INPUT_WEIGHT);
+            // A claim with a budget may have to replace a larger transaction of the same budget, or a pin.
+            wallet_paid_weight = matches!(account, Account::Wallet | Account::FeeReserve)
+                .then_some(terms.weight + terms.parent_weight + WALLET_INPUT_WEIGHT);
         }
         terms.max_fee_sat = compute_max_fee_sat(limits, stake_sat, wallet_paid_weight)
             .saturating_add(uncontested_fee_sat);
@@ -297,6 +323,7 @@ pub(super) fn draft_claims(
     let (mut draft, terms) = claims.draft_inputs(
         &*validation_context.get_state(claims.slot)?,
         &validation_context.settings.limits,
+        request.account,
     )?;
     Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, terms.max_fee_sat)?;
     let max_count = MAX_EXTRA_CHANGE_COUNT * usize::from(claims.may_split_change(request.account));
@@ -305,18 +332,18 @@ pub(super) fn draft_claims(
         claims.extra_change_sat.len(),
         max_count,
     )?;
-    let min_change_sat = match request.account {
+    let change_account = claims.select_change_account(request.account);
+    let change_script = validation_context.cluster.get_script(change_account);
+    let min_change_sat = match change_account {
         Account::Wallet => MIN_EXTRA_CHANGE_SAT,
-        _ => MIN_RESERVE_CHANGE_SAT,
+        Account::FeeReserve | Account::FeeOutput => MIN_RESERVE_CHANGE_SAT,
+        Account::FeeChange => BUDGET_CHANGE_SAT,
     };
     for &value_sat in &claims.extra_change_sat {
         Rule::ClaimDestination.require_at_least("extra_change_sat", value_sat, min_change_sat)?;
         draft.transaction.output.push(TxOut {
             value: Amount::from_sat(value_sat),
-            script_pubkey: validation_context
-                .cluster
-                .get_script(request.account)
-                .clone(),
+            script_pubkey: change_script.clone(),
         });
     }
     draft.complete(
@@ -324,7 +351,7 @@ pub(super) fn draft_claims(
         request.account,
         &request.wallet_inputs,
         request.fee_sat,
-        None,
+        Some(change_script),
     )?;
     Ok(draft)
 }

@@ -297,7 +297,7 @@ impl SpendRequest {
             | Purpose::FundingBump(_)
             | Purpose::RemoteBalance(_)
             | Purpose::WithdrawalPayout { .. } => false,
-            Purpose::Claims(_) => is_pool && !self.wallet_inputs.is_empty(),
+            Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
             Purpose::Withdrawal(_) | Purpose::ReserveSplit(_) | Purpose::Maintenance(_) => is_pool,
             Purpose::Drain(_) => true,
         };

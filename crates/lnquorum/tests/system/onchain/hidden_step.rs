@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::{Client, SignedClose};
+use lnquorum_client::{Client, ClosedRecords, SignedClose};
 use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
@@ -46,6 +46,10 @@ impl Backend for FixedRecordBackend {
 
     async fn read_record(&self, _: Slot) -> Result<ChannelRecord, OnChainError> {
         Ok(self.record.clone())
+    }
+
+    async fn record_close(&self, slot: Slot) -> Result<ClosedRecords, OnChainError> {
+        Backend::record_close(&self.client, slot).await
     }
 
     async fn request_history(

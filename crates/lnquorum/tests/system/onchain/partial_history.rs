@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::Transaction;
-use lnquorum_client::{Client, SignedClose};
+use lnquorum_client::{Client, ClosedRecords, SignedClose};
 use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
@@ -40,6 +40,10 @@ impl Backend for PartialHistoryBackend {
 
     async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError> {
         Backend::read_record(&self.0, slot).await
+    }
+
+    async fn record_close(&self, slot: Slot) -> Result<ClosedRecords, OnChainError> {
+        Backend::record_close(&self.0, slot).await
     }
 
     async fn request_history(

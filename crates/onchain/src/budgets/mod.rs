@@ -1,0 +1,238 @@
+//! Claims that the budgets of their HTLCs pay for.
+//!
+//! This module selects a channel's budgets, [`planner`] chooses the inputs and the fee of each claim, and
+//! [`payment`] reads the mempool for it and broadcasts the result.
+
+mod payment;
+mod planner;
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction};
+use lnquorum_protocol::ledger::{ConfirmedSpend, LedgerView};
+use lnquorum_protocol::spend::{Account, WalletInput};
+use lnquorum_protocol::{
+    Budget, BudgetId, BudgetPurpose, Cluster, Limits, LiveHtlc, Operation, SlotState, Ticket,
+};
+
+use self::planner::BudgetOutputs;
+use crate::resolver::Pass;
+use crate::{ChannelRecord, Role};
+
+/// An HTLC of one channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum HtlcKey {
+    /// With the peer's id.
+    Incoming(u64),
+    Outgoing(Ticket),
+}
+
+impl HtlcKey {
+    pub fn from_htlc(live: &LiveHtlc) -> Self {
+        live.get_backing()
+            .map_or(Self::Incoming(live.htlc.id), |(ticket, _)| {
+                Self::Outgoing(ticket)
+            })
+    }
+
+    fn from_budget(budget: &Budget) -> Option<Self> {
+        match budget.purpose {
+            BudgetPurpose::Incoming(htlc) => Some(Self::Incoming(htlc.id)),
+            BudgetPurpose::Outgoing(_, route) => Some(Self::Outgoing(route.ticket)),
+            BudgetPurpose::Retirement => None,
+        }
+    }
+}
+
+/// The proof that the voters have recorded a channel's close, and what they reported afterwards. From
+/// then on a budget for the channel that its record does not show as obsolete cannot end off chain.
+pub(super) struct RecordedClose {
+    source_states: Vec<Arc<SlotState>>,
+    /// The budgets that a pending step admits. The node may hide its certificate.
+    pending_ids: BTreeSet<BudgetId>,
+}
+
+/// The budgets that pay for one channel's claims.
+pub(super) struct ChannelBudgets {
+    /// The unspent outputs of each budget.
+    outputs: BTreeMap<HtlcKey, Vec<BudgetOutputs>>,
+    /// Those that are the change of a confirmed anchor spend.
+    change_outpoints: BTreeSet<OutPoint>,
+}
+
+impl Pass<'_> {
+    /// Returns the budgets that this process may spend on the channel's close or, once that is the
+    /// confirmed `commitment`, on its HTLC transactions. While the voters fail, other sources pay.
+    pub(super) async fn load_budgets(
+        &mut self,
+        commitment: Option<&Transaction>,
+        limits: &Limits,
+    ) -> ChannelBudgets {
+        let (scheduler, slot) = (self.scheduler, self.slot);
+        if scheduler.config.role == Role::Node || !limits.uses_fee_outputs {
+            return ChannelBudgets::EMPTY;
+        }
+        let cluster = scheduler.backend.get_cluster();
+        if self.cache.recorded_close.is_none() {
+            match scheduler.backend.record_close(slot).await {
+                Ok(records) => {
+                    let close = RecordedClose::new(records.source_states);
+                    let close = self.cache.recorded_close.insert(close);
+                    if let Some(record) = ChannelRecord::from_slot_record(records.record) {
+                        close.add_pending_admissions(&record, cluster);
+                        scheduler.update_record(record);
+                    }
+                }
+                Err(error) => tracing::warn!(slot, %error, "cannot read the channel's budgets"),
+            }
+        }
+        let Some((close, record)) =
+            (self.cache.recorded_close.as_ref()).zip(scheduler.get_record(slot))
+        else {
+            return ChannelBudgets::EMPTY;
+        };
+        let budgets = close.list_budgets(&record.state, &scheduler.follower, limits);
+        ChannelBudgets::locate_outputs(&budgets, commitment, cluster, &scheduler.follower)
+    }
+}
+
+impl RecordedClose {
+    fn new(source_states: Vec<Arc<SlotState>>) -> Self {
+        Self {
+            source_states,
+            pending_ids: BTreeSet::new(),
+        }
+    }
+
+    /// Adds the admissions in the pending steps of `record` that have an update quorum's statements.
+    fn add_pending_admissions(&mut self, record: &ChannelRecord, cluster: &Cluster) {
+        for operation in record.list_pending_operations() {
+            if let Operation::AdmitBudgets(items) = operation
+                && (cluster.verify_budget_statements(std::slice::from_ref(operation))).is_ok()
+            {
+                self.pending_ids.extend(items.iter().map(|item| item.id));
+            }
+        }
+    }
+
+    /// Lists the admitted budgets for the channel with `state` that are neither obsolete nor resolved. No
+    /// commitment is consulted, because the node may broadcast any that is unrevoked.
+    fn list_budgets<'a>(
+        &'a self,
+        state: &'a SlotState,
+        ledger: &dyn LedgerView,
+        limits: &Limits,
+    ) -> Vec<&'a Budget> {
+        let Some(paid) = &state.channel else {
+            return Vec::new();
+        };
+        let sources =
+            (self.source_states.iter().map(Arc::as_ref)).filter(|source| source.slot != state.slot);
+        let mut budgets = Vec::new();
+        for source in sources.chain([state]) {
+            let Some(incoming) = &source.channel else {
+                continue;
+            };
+            budgets.extend(source.budgets.iter().filter(|budget| {
+                budget.get_paid_slot(source.slot) == Some(state.slot)
+                    && (budget.is_admitted || self.pending_ids.contains(&budget.id))
+                    && !budget.is_obsolete(paid)
+                    && !budget.is_resolved(incoming, Some(paid), ledger, limits)
+            }));
+        }
+        budgets
+    }
+}
+
+impl ChannelBudgets {
+    pub const EMPTY: Self = Self {
+        outputs: BTreeMap::new(),
+        change_outpoints: BTreeSet::new(),
+    };
+
+    /// Finds the unspent outputs of `budgets`. `commitment` is the channel's confirmed close, if it has one.
+    fn locate_outputs(
+        budgets: &[&Budget],
+        commitment: Option<&Transaction>,
+        cluster: &Cluster,
+        ledger: &dyn LedgerView,
+    ) -> Self {
+        let changes = commitment.map_or_else(BTreeMap::new, |commitment| {
+            list_changes(commitment, cluster, ledger)
+        });
+        // The voters have seen each output at depth, so a claim need not wait for the wallet scan.
+        let is_unspent = |output: &WalletInput| {
+            ledger.get_unspent_output(&output.outpoint).is_some()
+                || !ledger.is_balance_known() && !ledger.is_known_spent(&output.outpoint)
+        };
+        let mut outputs = BTreeMap::<_, Vec<_>>::new();
+        for budget in budgets {
+            let originals = budget.outputs.iter().map(|output| WalletInput {
+                outpoint: output.outpoint,
+                value_sat: output.value_sat,
+            });
+            let mut current = Vec::from_iter(
+                (originals.clone()).filter_map(|output| changes.get(&output.outpoint).copied()),
+            );
+            if current.is_empty() {
+                current.extend(originals);
+            }
+            current.retain(is_unspent);
+            if let Some(key) = HtlcKey::from_budget(budget) {
+                outputs.entry(key).or_default().push(current);
+            }
+        }
+        Self {
+            outputs,
+            change_outpoints: changes.values().map(|change| change.outpoint).collect(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.outputs.is_empty()
+    }
+
+    pub fn has_budget(&self, key: HtlcKey) -> bool {
+        self.outputs.contains_key(&key)
+    }
+
+    /// Returns the owner of `output`, which is of one of the budgets.
+    fn get_account(&self, output: &WalletInput) -> Account {
+        match self.change_outpoints.contains(&output.outpoint) {
+            true => Account::FeeChange,
+            false => Account::FeeOutput,
+        }
+    }
+}
+
+/// Returns, for each confirmed spend of an output of `commitment`, its output i by its input i + 1, if that
+/// pays the change account. In an anchor spend, those are a fee output and its change.
+fn list_changes(
+    commitment: &Transaction,
+    cluster: &Cluster,
+    ledger: &dyn LedgerView,
+) -> BTreeMap<OutPoint, WalletInput> {
+    let (commitment_txid, script) = (
+        commitment.compute_txid(),
+        cluster.get_script(Account::FeeChange),
+    );
+    let spends = (0..commitment.output.len() as u32)
+        .filter_map(|vout| ledger.get_spend(&OutPoint::new(commitment_txid, vout)));
+    let mut changes = BTreeMap::new();
+    for ConfirmedSpend { transaction, .. } in spends {
+        let txid = LazyCell::new(|| transaction.compute_txid());
+        let pairs = (0..).zip(transaction.input.iter().skip(1).zip(&transaction.output));
+        for (vout, (input, output)) in
+            pairs.filter(|(_, (_, output))| output.script_pubkey == *script)
+        {
+            let change = WalletInput {
+                outpoint: OutPoint::new(*txid, vout),
+                value_sat: output.value.to_sat(),
+            };
+            changes.insert(input.previous_output, change);
+        }
+    }
+    changes
+}

@@ -1,10 +1,49 @@
 //! What the voters' ledger views allow, where that differs from the client's own view.
 
-use bitcoin::FeeRate;
+use std::time::Duration;
+
+use bitcoin::{FeeRate, OutPoint};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{Missing, Refusal, Settings, Transition, ValidationContext};
 
 use crate::Client;
 use crate::options::StaleLedger;
+
+/// How long a slot's steps need the client's own view after the voters have not passed one.
+const VOTER_CHECK_BACKOFF: Duration = Duration::from_secs(10);
+
+/// Whose ledger view must pass a step before it is logged.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LinkVerifier {
+    /// The client's view has passed it.
+    Client,
+    /// It needs only the absence of a claim, which the client's view is too old to show.
+    Voters,
+}
+
+/// Presents `ledger` as if it lacked no block, so a spend that it lacks does not exist.
+struct PresumedLedger<'a> {
+    ledger: &'a dyn LedgerView,
+    now_s: u64,
+}
+
+impl LedgerView for PresumedLedger<'_> {
+    fn get_height(&self) -> Option<u32> {
+        self.ledger.get_height()
+    }
+
+    fn get_tip_time_s(&self) -> Option<u64> {
+        Some(self.now_s)
+    }
+
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+        self.ledger.get_unspent_output(outpoint)
+    }
+
+    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+        self.ledger.get_spend(outpoint)
+    }
+}
 
 impl Client {
     /// Returns the K-th highest of the feerates by which the responding devices limit the node's claims.
@@ -24,20 +63,35 @@ impl Client {
         &self,
         settings: &Settings,
         transition: &Transition,
-    ) -> Result<(), Refusal> {
+    ) -> Result<LinkVerifier, Refusal> {
         let lacks_fresh_quorum = self.lacks_fresh_quorum(0);
         self.with_validation_context(settings, |validation_context| {
-            transition.check_probe_expiries(validation_context)?;
-            transition.check_links(validation_context)?;
-            let stale_context = ValidationContext {
-                ledger: &StaleLedger,
-                ..*validation_context
+            let check_with = |ledger: &dyn LedgerView| {
+                transition.check_links(&ValidationContext {
+                    ledger,
+                    ..*validation_context
+                })
             };
-            match lacks_fresh_quorum.then(|| transition.check_links(&stale_context)) {
+            transition.check_probe_expiries(validation_context)?;
+            let verifier = match transition.check_links(validation_context) {
+                Err(Refusal::NotYet(Missing::Ledger)) if self.may_ask_voters(transition) => {
+                    let ValidationContext { ledger, now_s, .. } = *validation_context;
+                    check_with(&PresumedLedger { ledger, now_s }).map(|()| LinkVerifier::Voters)
+                }
+                result => result.map(|()| LinkVerifier::Client),
+            }?;
+            match lacks_fresh_quorum.then(|| check_with(&StaleLedger)) {
                 Some(Err(refusal @ Refusal::NotYet(Missing::Ledger))) => Err(refusal),
-                _ => Ok(()),
+                _ => Ok(verifier),
             }
         })
+    }
+
+    /// After a refusal, dry runs name the part of the step that needs a view, so that the rest proceeds.
+    fn may_ask_voters(&self, transition: &Transition) -> bool {
+        let entry = self.shared.slots.find_entry(transition.header.slot);
+        let refused_at = entry.and_then(|entry| entry.data.lock().links_refused_at);
+        refused_at.is_none_or(|instant| instant.elapsed() >= VOTER_CHECK_BACKOFF)
     }
 
     /// Tells whether an update quorum responds, but not without a voter whose view is stale or below

@@ -58,6 +58,8 @@ pub(crate) struct SlotData {
     pub is_checkpoint_scheduled: bool,
     /// Whether this process has certified a step that it planned itself.
     pub has_own_step: bool,
+    /// When the voters last did not pass a step that the client's ledger view could not check.
+    pub links_refused_at: Option<tokio::time::Instant>,
 }
 
 /// A statement with the verified signatures of K devices, in index order.

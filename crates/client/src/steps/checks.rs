@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use lnquorum_protocol::{Operation, Request, Response, Route, Step, StepCheck, Vote};
+use lnquorum_protocol::{Missing, Operation, Request, Response, Route, Step, StepCheck, Vote};
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
@@ -39,6 +40,18 @@ impl StepDriver {
             refusals.check_count(client.get_signer_count())?;
         }
         Ok(votes.into_votes())
+    }
+
+    /// Has the voters' ledger views check a new `step` in place of the client's. Their refusal is the
+    /// client's rejection, so it fails no channel.
+    pub(super) async fn check_links_at_voters(&self, step: &Step) -> Result<()> {
+        match self.collect_checks(step).await {
+            Err(ClientError::Refused(_) | ClientError::Unavailable(_)) => {
+                self.entry.data.lock().links_refused_at = Some(Instant::now());
+                Err(ClientError::Rejected(Missing::Ledger.into()))
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Tells whether to finish an earlier process's `step` that the promises do not require. Keys,

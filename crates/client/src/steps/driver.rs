@@ -11,6 +11,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
 
 use crate::error::{ClientError, Result};
+use crate::ledger_views::LinkVerifier;
 use crate::signing::nonce_pool::LARGE_JOB_COUNT;
 use crate::signing::outputs::{CommitmentSubject, count_commitment_jobs};
 use crate::signing::vote_lock::PlannedSession;
@@ -109,19 +110,22 @@ impl StepDriver {
         let is_signing = peer_nonce.is_some();
         tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
         let transition = client.compute(peer_signature_count / 8, move |client| {
-            let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
+            let (transition, verifier) =
+                client.check_operations(slot, parent.as_deref(), &operations)?;
             let header = transition.header;
             let step = Step { header, operations };
             step.check_size()?;
             transition.check_size()?;
-            Ok::<_, ClientError>((step, transition))
+            Ok::<_, ClientError>((step, transition, verifier))
         });
-        let (mut step, mut transition) = transition.await?;
+        let (mut step, mut transition, verifier) = transition.await?;
         if needs_attached_checks(&step.operations) {
             let votes = Box::pin(self.collect_checks(&step)).await?;
             step.attach_checks(votes);
             step.check_size()?;
             (step, transition) = Box::pin(self.validate_step(step)).await?;
+        } else if verifier == LinkVerifier::Voters {
+            Box::pin(self.check_links_at_voters(&step)).await?;
         }
         tracing::trace!(slot, "logging a step");
         let job_count = is_signing

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
+use crate::ledger_views::LinkVerifier;
 use crate::steps::driver::{PeerCheck, StepDriver};
 use crate::steps::request::StepRequest;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
@@ -124,7 +125,7 @@ impl Client {
         let parent = self
             .get_certified(slot)
             .ok_or(ClientError::UnknownSlot(slot))?;
-        self.check_operations(slot, Some(&parent), operations)
+        Ok(self.check_operations(slot, Some(&parent), operations)?.0)
     }
 
     /// Finishes the pending steps of `slot`. Call it before every `channel_reestablish`, once the
@@ -207,7 +208,7 @@ impl Client {
         slot: Slot,
         parent: Option<&CertifiedState>,
         operations: &[Operation],
-    ) -> Result<Transition> {
+    ) -> Result<(Transition, LinkVerifier)> {
         self.check_slot_unretired(slot)?;
         let settings = self.get_settings();
         let transition = self.compute_transition(&settings, slot, parent, operations)?;
@@ -217,9 +218,9 @@ impl Client {
         {
             offer.verify(self.cluster(), &[])?;
         }
-        self.check_links(&settings, &transition)?;
+        let verifier = self.check_links(&settings, &transition)?;
         self.check_voter_views(&settings, operations, &transition)?;
-        Ok(transition)
+        Ok((transition, verifier))
     }
 
     fn compute_transition(

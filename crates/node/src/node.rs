@@ -162,18 +162,19 @@ pub(crate) fn get_offer_height(node: &Node, settings: &Settings) -> Result<u32, 
 pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), HtlcRefusal> {
     let settings = node.client.get_settings();
     let height = get_offer_height(node, &settings)?;
-    let min_distance = settings
-        .limits
-        .min_expiry_margin_blocks
-        .saturating_add(EXTRA_EXPIRY_MARGIN_BLOCKS);
     let max_distance = settings
         .limits
         .max_expiry_distance_blocks
         .saturating_sub(EXTRA_EXPIRY_MARGIN_BLOCKS);
-    if cltv_expiry.saturating_sub(node.raise_to_voter_height(height)) < min_distance
-        || cltv_expiry.saturating_sub(height) > max_distance
-    {
+    if is_expiry_too_soon(node, cltv_expiry) || cltv_expiry.saturating_sub(height) > max_distance {
         return Err(HtlcRefusal::InvalidExpiry);
     }
     Ok(())
+}
+
+/// Tells whether `cltv_expiry` is below the lower bound of [`check_offer_expiry`].
+pub(crate) fn is_expiry_too_soon(node: &Node, cltv_expiry: u32) -> bool {
+    let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
+    let margin_blocks = node.client.get_settings().limits.min_expiry_margin_blocks;
+    cltv_expiry.saturating_sub(height) < margin_blocks.saturating_add(EXTRA_EXPIRY_MARGIN_BLOCKS)
 }

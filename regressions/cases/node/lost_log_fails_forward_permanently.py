@@ -10,7 +10,7 @@ from peer import build_addition
 from wire_channel import COMMITMENT_SIGNED, UPDATE_FAIL
 from wire_setup import open_ready_channel
 
-TEMPORARY_NODE_FAILURE, INCORRECT_PAYMENT_DETAILS = "2002", "400f"
+TEMPORARY_NODE_FAILURE, UNKNOWN_NEXT_PEER, INCORRECT_PAYMENT_DETAILS = "2002", "400a", "400f"
 
 
 def check_failure_code(cluster, is_control):
@@ -26,7 +26,7 @@ def check_failure_code(cluster, is_control):
     channel.send_update(build_addition(5_000_000, expiry))
     channel.commit_updates()
     codes.append(channel.receive_update(UPDATE_FAIL)[42:44].hex())
-    expected = [TEMPORARY_NODE_FAILURE, INCORRECT_PAYMENT_DETAILS]
+    expected = [UNKNOWN_NEXT_PEER if is_control else TEMPORARY_NODE_FAILURE, INCORRECT_PAYMENT_DETAILS]
     return None if codes == expected else f"expected {expected} for the forward and a later payment, got {codes}"
 
 

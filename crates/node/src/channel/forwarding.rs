@@ -21,8 +21,8 @@ use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
 use super::{ChannelTask, Input, Offer, Outcome, get_channel};
-use crate::failure_reason::{INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS, build_insufficient_fee_reason};
-use crate::node::check_offer_expiry;
+use crate::failure_reason::{ForwardFailure, INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS};
+use crate::node::{check_offer_expiry, is_expiry_too_soon};
 use crate::stalled_routes::cancel_ticket;
 
 /// What the node adds to the devices' `min_expiry_gap_blocks`.
@@ -55,13 +55,24 @@ impl ChannelTask {
                 },
             )),
             Err(reason) => {
-                self.record_refusal(reason);
+                self.refuse_forward(htlc.id, reason);
                 self.node.client.abandon_htlc(self.handle.slot, htlc.id);
                 self.resolutions
                     .insert(htlc.id, Resolution::Fail(Evidence::Certified));
             }
         }
         result.ok()
+    }
+
+    /// Counts a refusal of the forward of `htlc_id`, and gives it a failure reason unless it has one.
+    pub(super) fn refuse_forward(&self, htlc_id: u64, refusal: HtlcRefusal) {
+        self.record_refusal(refusal);
+        self.set_first_failure(htlc_id, ForwardFailure::from_refusal(refusal));
+    }
+
+    fn set_first_failure(&self, htlc_id: u64, failure: ForwardFailure) {
+        (self.handle.shared.lock().failure_reasons.entry(htlc_id))
+            .or_insert_with(|| failure.encode());
     }
 
     fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, HtlcRefusal> {
@@ -91,18 +102,45 @@ impl ChannelTask {
             .limits
             .min_expiry_gap_blocks
             .saturating_add(EXTRA_EXPIRY_GAP_BLOCKS);
-        if amount_msat > htlc.amount_msat
-            || htlc.cltv_expiry.saturating_sub(cltv_expiry) < min_gap_blocks
-        {
-            return Err(HtlcRefusal::Uncovered);
+        let refuse = |refusal, failure| {
+            self.set_first_failure(htlc.id, failure);
+            Err(refusal)
+        };
+        let incoming_msat = htlc.amount_msat;
+        let insufficient_fee = ForwardFailure::FeeInsufficient { incoming_msat };
+        if amount_msat > incoming_msat {
+            return refuse(HtlcRefusal::Uncovered, insufficient_fee);
         }
-        check_offer_expiry(&self.node, cltv_expiry)?;
-        self.check_unclaimable_forwards(amount_msat)?;
+        if htlc.cltv_expiry.saturating_sub(cltv_expiry) < min_gap_blocks {
+            let outgoing_expiry = cltv_expiry;
+            let failure = ForwardFailure::IncorrectCltvExpiry { outgoing_expiry };
+            return refuse(HtlcRefusal::Uncovered, failure);
+        }
+        match check_offer_expiry(&self.node, cltv_expiry) {
+            Err(refusal @ HtlcRefusal::InvalidExpiry) => {
+                return match is_expiry_too_soon(&self.node, cltv_expiry) {
+                    true => refuse(refusal, ForwardFailure::ExpiryTooSoon),
+                    false => refuse(refusal, ForwardFailure::ExpiryTooFar),
+                };
+            }
+            result => result?,
+        }
         let outgoing = self
             .node
             .registry
             .find_by_id(&channel_id)
             .ok_or(HtlcRefusal::UnknownChannel)?;
+        if outgoing.is_ending() {
+            let failure = ForwardFailure::PermanentChannelFailure;
+            return refuse(HtlcRefusal::ChannelNotReady, failure);
+        }
+        let remote_config = &outgoing.setup.context.parameters().remote_config;
+        if amount_msat < remote_config.htlc_minimum_msat.max(1) {
+            let outgoing_msat = amount_msat;
+            let failure = ForwardFailure::AmountBelowMinimum { outgoing_msat };
+            return refuse(HtlcRefusal::OfferCancelled, failure);
+        }
+        self.check_unclaimable_forwards(amount_msat)?;
         if [self.handle.slot, outgoing.slot]
             .into_iter()
             .any(|slot| self.lacks_confirmations(slot))
@@ -111,9 +149,7 @@ impl ChannelTask {
         }
         let fee_msat = htlc.amount_msat - amount_msat;
         if !(self.node.fee_policies).is_fee_sufficient(channel_id, amount_msat, fee_msat) {
-            let reason = build_insufficient_fee_reason(htlc.amount_msat);
-            self.handle.set_failure_reason(htlc.id, reason);
-            return Err(HtlcRefusal::FeeInsufficient);
+            return refuse(HtlcRefusal::FeeInsufficient, insufficient_fee);
         }
         if exceeds_stake(get_channel(&outgoing.get_state()), amount_msat) {
             return Err(HtlcRefusal::OfferCancelled);
@@ -124,7 +160,7 @@ impl ChannelTask {
             .request_forward_allowance(&self.state, htlc, outgoing.slot))
         .map_err(|error| match error {
             ClientError::Rejected(refusal) => HtlcRefusal::from_rejection(&refusal),
-            _ => HtlcRefusal::UnknownChannel,
+            _ => HtlcRefusal::ChannelNotReady,
         })?;
         Ok(Route {
             slot: outgoing.slot,
@@ -172,6 +208,7 @@ impl ChannelTask {
         if matches!(outcome, Outcome::Released(..)) {
             self.node.client.abandon_htlc(self.handle.slot, htlc_id);
             self.discard_unfounded_reason(htlc_id);
+            self.blame_outgoing_channel(htlc_id);
         }
         match outcome {
             Outcome::Fulfilled(preimage) => drop(
@@ -189,6 +226,19 @@ impl ChannelTask {
             // Only a payment has this outcome.
             Outcome::Forgotten => {}
         }
+    }
+
+    /// Gives a released forward a failure reason, unless the next peer has.
+    fn blame_outgoing_channel(&self, htlc_id: u64) {
+        let Some(route) = self.routes.get(&htlc_id).and_then(|entry| entry.route) else {
+            return;
+        };
+        let outgoing = self.node.registry.find_by_slot(route.slot);
+        let failure = match outgoing.is_none_or(|outgoing| outgoing.is_ending()) {
+            true => ForwardFailure::PermanentChannelFailure,
+            false => ForwardFailure::TemporaryChannelFailure,
+        };
+        self.set_first_failure(htlc_id, failure);
     }
 
     /// An unrouted HTLC of an earlier process can be a forward whose instruction is lost. The payee's

@@ -295,6 +295,12 @@ impl ChannelHandle {
             .is_some_and(|connection| !connection.is_closed())
     }
 
+    /// Tells whether any kind of close has begun, so that the channel never takes another HTLC.
+    pub fn is_ending(&self) -> bool {
+        let phase = self.shared.lock().get_phase();
+        !matches!(phase, ChannelPhase::Opening | ChannelPhase::Ready)
+    }
+
     pub fn is_closing(&self) -> bool {
         *self.closing.borrow()
     }

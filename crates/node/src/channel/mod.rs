@@ -242,12 +242,17 @@ impl ChannelTask {
             || self.advance_shutdown().await?
             || self.take_ownership().await?;
         if !has_advanced {
+            self.session.take_if(|session| session.has_ended);
             self.check_reply_timeout()?;
         }
         Ok(has_advanced)
     }
 
     fn read_inputs(&mut self) -> Result<(), Interruption> {
+        // Read before the mailbox, which then has every message of a closed connection.
+        if let Some(session) = &mut self.session {
+            session.has_ended = session.connection.is_closed();
+        }
         let mut result = Ok(());
         for input in self.handle.take_inputs() {
             match input {
@@ -270,8 +275,11 @@ impl ChannelTask {
                 Input::CloseConfirmed(evidence) => self.close_evidence = Some(evidence),
             }
         }
-        self.session
-            .take_if(|session| session.connection.is_closed());
+        // The peer may stay away beyond an HTLC's expiry, so its last messages still take effect.
+        let is_revocation_due = self.get_channel().local_versions.len() > 1;
+        self.session.take_if(|session| {
+            session.has_ended && !session.has_unprocessed_messages() && !is_revocation_due
+        });
         result
     }
 

@@ -22,7 +22,7 @@ pub(super) struct Planner<'a> {
     channel: &'a Channel,
     next_local_number: u64,
     allows_merged_steps: bool,
-    /// Whether the session's messages were added, so that the peer can receive ours.
+    /// Whether the messages of a connected session were added, so that the peer can receive ours.
     is_online: bool,
     is_revoking: bool,
     is_holding: bool,
@@ -35,6 +35,8 @@ pub(super) struct PeerMessages<'a> {
     pub queue: &'a VecDeque<QueuedMessage>,
     /// Whether the peer has sent updates after its last `commitment_signed`.
     pub has_unsigned_updates: bool,
+    /// If not, `queue` is final, and no commitment is signed: the peer would not receive it.
+    pub is_connected: bool,
     pub timing: &'a PeerTiming,
 }
 
@@ -103,7 +105,7 @@ impl<'a> Planner<'a> {
             _ => return None,
         };
         let deadline = messages.timing.compute_deadline(message);
-        (is_owed && now < deadline).then_some(deadline)
+        (is_owed && messages.is_connected && now < deadline).then_some(deadline)
     }
 
     /// Adds at most one revocation and one commitment of the peer, and puts the routing
@@ -113,7 +115,7 @@ impl<'a> Planner<'a> {
         messages: &PeerMessages,
         instructions: &mut BTreeMap<u64, Instruction>,
     ) {
-        self.is_online = true;
+        self.is_online = messages.is_connected;
         for message in messages.queue {
             match message {
                 QueuedMessage::Revocation {

@@ -34,6 +34,7 @@ struct Fixture {
     channel: Channel,
     allows_merged_steps: bool,
     is_online: bool,
+    is_connected: bool,
     queue: VecDeque<QueuedMessage>,
     instructions: BTreeMap<u64, Instruction>,
     offers: Vec<QueuedOffer>,
@@ -54,6 +55,7 @@ impl Fixture {
             channel: build_channel(),
             allows_merged_steps: true,
             is_online: true,
+            is_connected: true,
             queue: VecDeque::new(),
             instructions: BTreeMap::new(),
             offers: Vec::new(),
@@ -72,6 +74,7 @@ impl Fixture {
         PeerMessages {
             queue: &self.queue,
             has_unsigned_updates: false,
+            is_connected: self.is_connected,
             timing: &self.timing,
         }
     }
@@ -313,6 +316,17 @@ fn without_merged_steps_the_signature_waits_for_the_revocation() {
     fixture.add_incoming_htlc(0, Stage::Proposed, None);
     fixture.offers.clear();
     assert_eq!(fixture.plan_step(), ["revoke", "sign()"]);
+}
+
+#[test]
+fn last_messages_of_a_disconnected_peer_are_stored_without_a_signature() {
+    let mut fixture = Fixture::new();
+    fixture.is_connected = false;
+    fixture.close_window();
+    fixture.queue_revocation();
+    fixture.queue_commitment();
+    fixture.queue_offer(7, 1000);
+    assert_eq!(fixture.plan_step(), ["store", "hold", "revoke"]);
 }
 
 #[test]

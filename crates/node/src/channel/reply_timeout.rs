@@ -13,6 +13,9 @@ use super::{ChannelTask, Interruption};
 /// How long a peer may take to send a message that it owes.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The greatest `minimum_depth` that lnd and LDK accept. At this depth any peer owes `channel_ready`.
+const MAX_MINIMUM_DEPTH: u32 = 144;
+
 /// A message that the peer owes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct OwedReply {
@@ -49,9 +52,7 @@ impl ChannelTask {
     fn find_owed_reply(&self, session: &Session) -> Option<OwedReply> {
         let channel = self.get_channel();
         let (name, commitment_number) = if !session.is_usable {
-            // In the other phases the peer may have forgotten the channel.
-            let is_owed = !session.is_reestablished && channel.phase == Phase::Ready;
-            (is_owed.then_some("channel_reestablish")?, None)
+            (self.find_owed_opening_message(session)?, None)
         } else if channel.is_awaiting_revocation() && !session.is_commitment_withheld {
             ("revoke_and_ack", Some(channel.history.count))
         } else if !session.unsigned.updates.is_empty() || channel.is_commitment_due(Side::Local) {
@@ -66,5 +67,22 @@ impl ChannelTask {
             name,
             commitment_number,
         })
+    }
+
+    /// Returns the name of the message without which `session` does not become usable. None is owed
+    /// for an unconfirmed funding or a broadcast close, after which the peer may forget the channel.
+    fn find_owed_opening_message(&self, session: &Session) -> Option<&'static str> {
+        let get_depth = || self.handle.get_funding_depth(&self.node);
+        if session.is_reestablished {
+            let is_ready_owed = || session.has_sent_ready && get_depth() >= MAX_MINIMUM_DEPTH;
+            return (self.find_owed_closing_message())
+                .or_else(|| is_ready_owed().then_some("channel_ready"));
+        }
+        let is_owed = match self.get_channel().phase {
+            Phase::Opening => get_depth() > 0,
+            Phase::Ready => true,
+            Phase::Shutdown => self.get_accepted_closing().is_none(),
+        };
+        is_owed.then_some("channel_reestablish")
     }
 }

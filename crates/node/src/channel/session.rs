@@ -30,6 +30,8 @@ const MAX_QUEUED_MESSAGE_COUNT: usize = 8;
 
 pub(super) struct Session {
     pub connection: Arc<Connection>,
+    /// Whether the connection is closed, and the task has read all its messages.
+    pub has_ended: bool,
     pub has_sent_reestablish: bool,
     /// The peer's `channel_reestablish`, until it is checked and answered.
     pub claim: Option<ChannelReestablish>,
@@ -59,6 +61,7 @@ impl Session {
     pub fn new(connection: Arc<Connection>, is_new_channel: bool, limits: &NodeLimits) -> Self {
         Self {
             connection,
+            has_ended: false,
             has_sent_reestablish: is_new_channel,
             claim: None,
             is_reestablished: is_new_channel,
@@ -85,11 +88,17 @@ impl Session {
         self.next_htlc_id.unwrap_or(certified_next_id)
     }
 
+    /// Tells whether a message is pending that has an effect without the peer's next one.
+    pub fn has_unprocessed_messages(&self) -> bool {
+        !self.queue.is_empty() || self.negotiation.has_unprocessed_signature()
+    }
+
     /// Returns the planner's input.
     pub fn get_peer_messages(&self) -> PeerMessages<'_> {
         PeerMessages {
             queue: &self.queue,
             has_unsigned_updates: !self.unsigned.updates.is_empty(),
+            is_connected: !self.connection.is_closed(),
             timing: &self.timing,
         }
     }

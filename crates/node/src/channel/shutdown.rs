@@ -54,6 +54,11 @@ struct Proposal {
 }
 
 impl Negotiation {
+    /// Tells whether a message is pending that completes a closing transaction.
+    pub fn has_unprocessed_signature(&self) -> bool {
+        self.received_proposal.is_some() || self.received_reply.is_some()
+    }
+
     pub fn receive_shutdown(&mut self, shutdown: Shutdown) -> Result<(), Interruption> {
         if !is_valid_shutdown_script(&shutdown.script_pubkey) {
             return Err(Interruption::Disconnect(
@@ -140,6 +145,9 @@ impl ChannelTask {
             .session
             .as_mut()
             .filter(|session| session.has_sent_ready)
+            .filter(|session| {
+                !session.has_ended || session.negotiation.has_unprocessed_signature()
+            })
         else {
             return Ok(false);
         };

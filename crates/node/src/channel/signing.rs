@@ -119,7 +119,7 @@ impl ChannelTask {
                 "revoke_and_ack: no commitment_signed is outstanding".into(),
             ));
         }
-        if !self.is_unsent_commitment_stale() {
+        if !self.is_unsent_commitment_stale() || session.connection.is_closed() {
             return Ok(false);
         }
         let connection = session.connection.clone();

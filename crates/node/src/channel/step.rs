@@ -154,7 +154,7 @@ impl ChannelTask {
         let htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
         for (htlc, instruction) in htlcs {
             if self.is_added_after_shutdown(htlc.id) {
-                self.record_refusal(HtlcRefusal::IncomingClosing);
+                self.refuse_forward(htlc.id, HtlcRefusal::IncomingClosing);
                 self.resolutions
                     .insert(htlc.id, Resolution::Fail(Evidence::Certified));
             } else if let Some(route) = self.select_route(&htlc, instruction) {
@@ -250,8 +250,8 @@ impl ChannelTask {
                 Ok(_) => plan.items = trial,
                 Err(ClientError::Rejected(refusal)) if items.len() == 1 => {
                     tracing::debug!(channel_id = %self.handle.id, %refusal, "leaving an update out of the step");
-                    if matches!(items[0], Item::Route { .. }) {
-                        self.record_refusal(HtlcRefusal::from_rejection(&refusal));
+                    if let Item::Route { htlc_id, .. } = items[0] {
+                        self.refuse_forward(htlc_id, HtlcRefusal::from_rejection(&refusal));
                     }
                     let retry_at = Instant::now() + LONG_RETRY_DELAY;
                     let (offers, resolutions) = (&mut self.offers, &mut self.resolutions);

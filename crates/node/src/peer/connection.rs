@@ -1,8 +1,8 @@
 //! The sending half of a peer's connection.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io;
 use std::pin::Pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -46,7 +46,7 @@ pub(crate) struct Connection {
 }
 
 struct Output {
-    /// `None` once closed, so that the socket does not live as long as the channels' references.
+    /// `None` once closed or failed, so that the socket does not live as long as the channels' references.
     socket: Option<Pin<Box<dyn AsyncWrite + Send>>>,
     /// The entry in the pool of peer connections. `None` once closed.
     admission: Option<Admission>,
@@ -120,8 +120,7 @@ impl Connection {
             true => MAX_UNSENT_SIZE,
             false => MAX_UNPROTECTED_UNSENT_SIZE,
         };
-        let has_failed = !is_encoded || matches!(result, Poll::Ready(Err(_)));
-        if has_failed || output.unsent.bytes.len() > max_size {
+        if !is_encoded || output.unsent.bytes.len() > max_size {
             drop(guard);
             self.close();
         } else if was_empty && result.is_pending() {
@@ -152,9 +151,8 @@ impl Connection {
 
     pub fn close(&self) {
         let mut output = self.output.lock();
-        if output.socket.take().is_some() {
-            output.unsent.release();
-            output.admission = None;
+        if output.admission.take().is_some() {
+            output.discard_socket();
             output.closed_at = Some(Instant::now());
         }
         drop(output);
@@ -173,26 +171,34 @@ impl Connection {
         self.closed.cancelled().await;
     }
 
-    /// Writes the queued bytes as the socket takes them. Returns when the socket fails or is closed.
-    pub(super) async fn write_queued_bytes(&self) -> io::Result<()> {
+    /// Writes the queued bytes as the socket takes them.
+    pub(super) async fn write_queued_bytes(&self) -> Infallible {
         loop {
             self.has_unsent_bytes.notified().await;
-            poll_fn(|context| self.output.lock().poll_write_unsent(context)).await?;
+            poll_fn(|context| self.output.lock().poll_write_unsent(context)).await;
         }
     }
 }
 
 impl Output {
-    fn poll_write_unsent(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let socket = self.socket.as_mut().ok_or(io::ErrorKind::NotConnected)?;
-        while !self.unsent.bytes.is_empty() {
-            match ready!(socket.as_mut().poll_write(context, &self.unsent.bytes))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written_size => self.unsent.bytes.advance(written_size),
+    /// A failed write ends only the output. The reader still gets the peer's last messages, and
+    /// then closes the connection.
+    fn poll_write_unsent(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while let Some(socket) = &mut self.socket
+            && !self.unsent.bytes.is_empty()
+        {
+            match ready!(socket.as_mut().poll_write(context, &self.unsent.bytes)) {
+                Ok(0) | Err(_) => self.discard_socket(),
+                Ok(written_size) => self.unsent.bytes.advance(written_size),
             }
         }
         self.unsent.release();
-        Poll::Ready(Ok(()))
+        Poll::Ready(())
+    }
+
+    fn discard_socket(&mut self) {
+        self.socket = None;
+        self.unsent.release();
     }
 }
 

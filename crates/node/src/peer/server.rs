@@ -156,7 +156,7 @@ impl PeerServer {
         tokio::select! {
             biased;
             () = connection.wait_until_closed() => {}
-            _ = connection.write_queued_bytes() => {}
+            never = connection.write_queued_bytes() => match never {},
             () = self.wait_until_idle(&connection, &has_received) => {}
             reason = self.read_messages(&connection, reader, &has_received) => {
                 if let Some(reason) = reason {

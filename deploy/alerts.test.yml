@@ -324,7 +324,7 @@ tests:
         eval_time: 140m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "The fee reserve is empty, or fee_reserve_sat is 0. Forwards are refused." }
+            exp_annotations: { summary: "The fee reserve is empty, or fee_reserve_sat is 0. HTLCs from 6,000 sat up are refused." }
   - interval: 1m
     input_series:
       - { series: 'lnquorum_coordinator_fee_reserve_target_sat', values: 1+0x70 0+0x80 }
@@ -334,7 +334,7 @@ tests:
         eval_time: 140m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "The fee reserve is empty, or fee_reserve_sat is 0. Forwards are refused." }
+            exp_annotations: { summary: "The fee reserve is empty, or fee_reserve_sat is 0. HTLCs from 6,000 sat up are refused." }
   - interval: 1m
     input_series:
       - { series: 'lnquorum_coordinator_fee_reserve_balance_sat', values: 950+0x70 949+0x80 }
@@ -348,15 +348,25 @@ tests:
             exp_annotations: { summary: "The fee reserve is below 95% of fee_reserve_sat." }
   - interval: 1m
     input_series:
-      - { series: 'lnquorum_node_allowances_sat', values: 800+0x70 801+0x80 }
-      - { series: 'lnquorum_node_allowance_limit_sat', values: 1000+0x151 }
+      - { series: 'lnquorum_node_free_fee_outputs_sat', values: 201+0x70 200+0x80 }
+      - { series: 'lnquorum_node_fee_outputs_sat', values: 1000+0x151 }
     alert_rule_test:
       - { alertname: LnquorumFeeReserveBusy, eval_time: 70m }
       - alertname: LnquorumFeeReserveBusy
         eval_time: 140m
         exp_alerts:
           - exp_labels: { severity: warning }
-            exp_annotations: { summary: "Allowances use over 80% of what the fee reserve backs." }
+            exp_annotations: { summary: "At most 20% of the fee outputs' value is free." }
+  - interval: 1m
+    input_series:
+      - { series: 'lnquorum_node_forwards_missing_budgets', values: 0+0x70 2+0x80 }
+    alert_rule_test:
+      - { alertname: LnquorumMissingBudgets, eval_time: 70m }
+      - alertname: LnquorumMissingBudgets
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "2 forwards in flight have no budget for their claims." }
   - interval: 1m
     input_series:
       - { series: 'lnquorum_node_forwards_total{outcome="unroutable", reason="peer_offline"}', values: 0+1x151 }

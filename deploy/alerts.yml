@@ -146,8 +146,8 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The fee reserve is empty, or fee_reserve_sat is 0. Forwards are refused."
-      # The splits of a deposit cost less than 5% of it.
+          summary: "The fee reserve is empty, or fee_reserve_sat is 0. HTLCs from 6,000 sat up are refused."
+      # The creation of the fee outputs costs less than 5% of a deposit.
       - alert: LnquorumFeeReserveLow
         expr: max(lnquorum_coordinator_fee_reserve_balance_sat) < 0.95 * max(lnquorum_coordinator_fee_reserve_target_sat)
         for: 30m
@@ -155,11 +155,17 @@ groups:
         annotations:
           summary: "The fee reserve is below 95% of fee_reserve_sat."
       - alert: LnquorumFeeReserveBusy
-        expr: lnquorum_node_allowances_sat > 0.8 * lnquorum_node_allowance_limit_sat
+        expr: lnquorum_node_free_fee_outputs_sat <= 0.2 * lnquorum_node_fee_outputs_sat
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Allowances use over 80% of what the fee reserve backs."
+          summary: "At most 20% of the fee outputs' value is free."
+      - alert: LnquorumMissingBudgets
+        expr: lnquorum_node_forwards_missing_budgets > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} forwards in flight have no budget for their claims."
       - alert: LnquorumForwardsRefused
         expr: sum by (reason) (increase(lnquorum_node_forwards_total{outcome="refused"}[10m])) > 0
         labels: { severity: warning }

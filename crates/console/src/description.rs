@@ -142,7 +142,7 @@ fn describe_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> (&'static 
     let amounts_sat = (parts.iter()).map(|part| part.amount_sat.unwrap_or(part.sum_inputs_sat()));
     let mut amount = format_sat(amounts_sat.fold(0, u64::saturating_add));
     let mut title = match parts.iter().any(|part| part.account == Account::FeeReserve) {
-        true => "Withdraw from the fee reserve, which backs forwards",
+        true => "Withdraw from the fee reserve, which pays for closes",
         false => "Withdraw from the wallet",
     };
     let transfers_sat = Vec::from_iter(

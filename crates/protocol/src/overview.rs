@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::spend::Account;
+pub use crate::fee_outputs::FeeReserveUsage;
 use crate::{SlotState, ValidationContext};
 
 /// One process's summary of all channels.
@@ -14,26 +14,6 @@ pub struct ChannelTotals {
     pub pending_htlc_count: u64,
     /// The lowest expiry height among them.
     pub nearest_htlc_expiry: Option<u32>,
-}
-
-/// One process's view of the fee reserve.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct FeeReserveUsage {
-    /// The confirmed balance.
-    pub balance_sat: u64,
-    /// The largest total of allowances that the balance and `fee_reserve_sat` permit.
-    pub allowance_limit_sat: u64,
-    /// The total of the certified allowances.
-    pub allowance_total_sat: u64,
 }
 
 /// What one voter reports to an operator, beyond its status.
@@ -70,17 +50,5 @@ impl ValidationContext<'_> {
             }
         }
         totals
-    }
-
-    /// Returns `None` while the ledger view is stale or still searches for the reserve's outputs.
-    pub fn get_fee_reserve_usage(&self) -> Option<FeeReserveUsage> {
-        let is_known = self.ledger.get_height().is_some() && self.ledger.is_balance_known();
-        let script = self.cluster.get_script(Account::FeeReserve);
-        let total_msat = self.get_allowance_table().allowances.get_total_msat();
-        is_known.then(|| FeeReserveUsage {
-            balance_sat: self.ledger.get_balance_sat(script),
-            allowance_limit_sat: self.get_allowance_limit_msat() / 1000,
-            allowance_total_sat: total_msat / 1000,
-        })
     }
 }

@@ -200,6 +200,7 @@ impl Client {
         };
         let voters = self.list_voters().iter().map(describe_voter).collect();
         let (free_slot_count, slot_pool_error) = self.shared.slot_pool.get_summary();
+        let states = self.list_states();
         Health {
             is_available: self.is_available(),
             has_current_watchtower: self.check_watchtowers().is_ok(),
@@ -211,7 +212,7 @@ impl Client {
             recent_refusals: self.shared.activity.list_recent_refusals(now),
             is_allowance_table_stalled: self.is_allowance_table_stalled(),
             fee_reserve: self.with_validation_context(&self.get_settings(), |validation_context| {
-                validation_context.get_fee_reserve_usage()
+                validation_context.compute_reserve_usage(&states)
             }),
         }
     }

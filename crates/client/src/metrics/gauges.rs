@@ -75,7 +75,7 @@ impl Client {
             };
             (
                 validation_context.compute_channel_totals(states.iter().map(|state| &**state)),
-                validation_context.get_fee_reserve_usage(),
+                validation_context.compute_reserve_usage(&states),
             )
         });
         let height = ledger.get_height().map(i64::from);
@@ -166,9 +166,7 @@ impl Client {
     }
 
     pub(super) fn register_node(&self, registry: &mut Registry, health: &Health) {
-        let reserve = self.with_validation_context(&self.get_settings(), |validation_context| {
-            validation_context.get_fee_reserve_usage()
-        });
+        let reserve = health.fee_reserve;
         register_gauges(
             registry,
             [
@@ -188,14 +186,29 @@ impl Client {
                     Some(health.free_slot_count as i64),
                 ),
                 (
-                    "allowances_sat",
-                    "Total of the certified allowances",
-                    reserve.map(|reserve| reserve.allowance_total_sat as i64),
+                    "fee_outputs_sat",
+                    "Total of the fee outputs at depth",
+                    reserve.map(|reserve| reserve.fee_output_sat as i64),
                 ),
                 (
-                    "allowance_limit_sat",
-                    "Total of allowances that the fee reserve backs",
-                    reserve.map(|reserve| reserve.allowance_limit_sat as i64),
+                    "free_fee_outputs_sat",
+                    "Total of the fee outputs that a new budget can have",
+                    reserve.map(|reserve| reserve.free_sat as i64),
+                ),
+                (
+                    "max_forward_sat",
+                    "Largest forward that the free fee outputs back",
+                    reserve.map(|reserve| reserve.max_forward_sat as i64),
+                ),
+                (
+                    "unbudgeted_sat",
+                    "Total of the forwards that count against max_unbudgeted_sat",
+                    reserve.map(|reserve| reserve.unbudgeted_sat as i64),
+                ),
+                (
+                    "forwards_missing_budgets",
+                    "Forwards in flight that lack a budget although they need one",
+                    reserve.map(|reserve| reserve.missing_budget_count as i64),
                 ),
             ],
         );

@@ -28,9 +28,9 @@ use crate::payment_store::{PaymentStore, Write};
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The top byte of the input's sequence in a BOLT 3 commitment transaction.
 const COMMITMENT_SEQUENCE_TAG: u32 = 0x80;
-const ACCOUNTS: [(Account, AccountKind); 2] = [
-    (Account::Wallet, AccountKind::Wallet),
-    (Account::FeeReserve, AccountKind::FeeReserve),
+const ACCOUNTS: [(&[Account], AccountKind); 2] = [
+    (&[Account::Wallet], AccountKind::Wallet),
+    (&Account::RESERVE, AccountKind::FeeReserve),
 ];
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -139,11 +139,10 @@ impl Scanner {
         let (height, accounts, closes) = loop {
             follower.wait_until_synced().await;
             let height = follower.get_height();
-            let accounts = ACCOUNTS.map(|(account, kind)| {
-                (
-                    kind,
-                    follower.list_wallet_outputs(cluster.get_script(account)),
-                )
+            let accounts = ACCOUNTS.map(|(accounts, kind)| {
+                let outputs = (accounts.iter())
+                    .flat_map(|&account| follower.list_wallet_outputs(cluster.get_script(account)));
+                (kind, Vec::from_iter(outputs))
             });
             let closes = Vec::from_iter(follower.list_spent_outpoints().into_iter().filter_map(
                 |outpoint| {
@@ -216,10 +215,9 @@ impl Scanner {
     fn record_transaction(&mut self, transaction: &Transaction, time_s: u64) {
         let node = self.node.clone();
         let find_account = |script| {
-            let mut accounts = ACCOUNTS.into_iter();
-            accounts.find_map(|(account, kind)| {
-                (node.client.cluster().get_script(account) == script).then_some(kind)
-            })
+            let is_paid = |&account: &Account| node.client.cluster().get_script(account) == script;
+            (ACCOUNTS.into_iter())
+                .find_map(|(accounts, kind)| accounts.iter().any(is_paid).then_some(kind))
         };
         let mut outpoints = transaction.input.iter().map(|input| input.previous_output);
         let is_known = |outpoint| {

@@ -1,13 +1,17 @@
 //! Sorts the outputs of the fee reserve by what the voters' records say about them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
+use lnquorum_channel::Side;
 use lnquorum_client::SlotRecord;
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::fee_outputs::{FeeOutputPlan, list_fee_outputs};
 use lnquorum_protocol::spend::{Account, WalletInput};
-use lnquorum_protocol::{Cluster, Limits, Slot};
+use lnquorum_protocol::{Cluster, Limits, Slot, SlotState, Source, needs_budget};
+
+use crate::scheduler::Scheduler;
 
 /// What a maintenance needs from the records of all slots.
 #[derive(Clone, Debug, Default)]
@@ -44,18 +48,19 @@ impl ReserveRecords {
     /// Summarizes `records`, which cover all slots.
     pub fn new(
         records: &BTreeMap<Slot, SlotRecord>,
-        ledger: &dyn LedgerView,
+        scheduler: &Scheduler,
         limits: &Limits,
-        backing_sat: u64,
     ) -> Self {
+        let ledger = &scheduler.follower;
         let get_state = |slot| Some(&records.get(&slot)?.certified.as_ref()?.state);
         let plan = get_state(limits.allowance_slot).and_then(|state| state.fee_output_plan.clone());
         let mut summary = Self {
             plan: plan.as_deref().cloned().unwrap_or_default(),
-            backing_sat,
             ..Self::default()
         };
         for state in records.keys().filter_map(|&slot| get_state(slot)) {
+            let get_state_copy = |slot| get_state(slot).cloned();
+            summary.backing_sat += compute_backing_sat(state, get_state_copy, scheduler, limits);
             for budget in &state.budgets {
                 if budget.is_retirement() && budget.is_admitted {
                     let outpoints = budget.outputs.iter().map(|output| output.outpoint);
@@ -89,6 +94,32 @@ impl ReserveRecords {
         }
         Some(txids)
     }
+}
+
+/// Returns the shares of the unexpired incoming HTLCs of `state` that need a budget and lack one: two for a
+/// forward, and one for a received payment.
+fn compute_backing_sat(
+    state: &SlotState,
+    get_state: impl Fn(Slot) -> Option<Arc<SlotState>>,
+    scheduler: &Scheduler,
+    limits: &Limits,
+) -> u64 {
+    let Some(channel) = &state.channel else {
+        return 0;
+    };
+    let received = channel.htlcs.iter().map(|live| &live.htlc).filter(|htlc| {
+        let (slot, htlc_id) = (state.slot, htlc.id);
+        htlc.offerer == Side::Remote
+            && needs_budget(htlc.amount_msat)
+            && state.iter_admitted_budgets(htlc_id, None).next().is_none()
+            && scheduler.has_preimage(Source { slot, htlc_id }, htlc.payment_hash)
+    });
+    let forwards = state.iter_forwards_missing_budgets(get_state);
+    let height = scheduler.follower.get_height().unwrap_or(0);
+    (forwards.flat_map(|htlc| [htlc; 2]).chain(received))
+        .filter(|htlc| height < htlc.cltv_expiry.saturating_add(limits.confirmation_depth))
+        .map(|htlc| limits.compute_budget_share_sat(channel, htlc, None))
+        .sum()
 }
 
 impl ReserveView {

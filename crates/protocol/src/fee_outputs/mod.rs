@@ -2,8 +2,10 @@
 //! outputs of its own for its claim.
 
 mod plan;
+mod usage;
 
 pub use self::plan::{Demand, FeeOutputPlan, MAX_PLANNED_OUTPUT_COUNT, OutputClass};
+pub use self::usage::FeeReserveUsage;
 use crate::Cluster;
 use crate::ledger::LedgerView;
 use crate::spend::{Account, WalletInput};

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::spend::WalletInput;
-use crate::{Rule, Violation};
+use crate::{BUDGET_CHANGE_SAT, Rule, Violation, compute_max_output_count};
 
 /// The smallest planned value. Each further value is twice the previous one.
 const MIN_VALUE_SAT: u64 = 8_000;
@@ -272,9 +272,11 @@ fn count_by_class(outputs: &[WalletInput]) -> [u32; VALUE_COUNT] {
 /// Returns the class and the number of its outputs for a budget of `share_sat`: one output if a
 /// default value suffices, and otherwise the smallest value of which a budget may name enough.
 fn select_class(share_sat: &u64) -> Option<(usize, u32)> {
-    let max_count = (1 + share_sat / 500_000).min(4);
+    let max_count = compute_max_output_count(*share_sat) as u64;
     (0..VALUE_COUNT).find_map(|index| {
-        let count = share_sat.div_ceil((MIN_VALUE_SAT << index) - 330).max(1);
+        let count = share_sat
+            .div_ceil((MIN_VALUE_SAT << index) - BUDGET_CHANGE_SAT)
+            .max(1);
         let is_combined = index + 1 >= DEFAULT_COUNTS.len();
         (count <= if is_combined { max_count } else { 1 }).then_some((index, count as u32))
     })

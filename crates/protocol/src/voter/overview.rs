@@ -12,7 +12,8 @@ const NODE_POLL_TIMEOUT_S: u64 = 5;
 impl Voter {
     /// Summarizes all channels. Unlike [`Voter::get_status`], it visits every slot.
     pub fn compute_overview(&self, ledger: &dyn LedgerView, now_s: u64) -> Overview {
-        let (states, settings) = (self.list_certified(), self.get_settings());
+        let (certified, settings) = (self.list_certified(), self.get_settings());
+        let states = Vec::from_iter(certified.iter().map(|certified| certified.state.clone()));
         let used_count = states.len() + self.count_archived_states();
         let max_slot_count = u64::from(settings.limits.max_slot_count);
         let validation_context = ValidationContext {
@@ -30,8 +31,8 @@ impl Voter {
                 * u64::from(now_s.abs_diff(recorded_at_s) <= NODE_POLL_TIMEOUT_S),
             free_slot_count: max_slot_count.saturating_sub(used_count as u64),
             channels: validation_context
-                .compute_channel_totals(states.iter().map(|certified| &*certified.state)),
-            fee_reserve: validation_context.get_fee_reserve_usage(),
+                .compute_channel_totals(states.iter().map(|state| &**state)),
+            fee_reserve: validation_context.compute_reserve_usage(&states),
             tip_time_s: ledger.get_tip_time_s(),
             has_active_node: now_s.abs_diff(polled_at_s) <= NODE_POLL_TIMEOUT_S,
         }

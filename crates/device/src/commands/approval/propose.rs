@@ -8,6 +8,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, ScriptBuf};
 use lnquorum_console::{AdminError, Operator, WithdrawalOrder, follow_wallet, plan_withdrawal};
 use lnquorum_crypto::PublicIdentity;
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
 use lnquorum_setup::{MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, get_unix_time_s};
@@ -69,13 +70,13 @@ enum ActArgs {
         /// The amount for the recipient.
         #[arg(long, required_unless_present = "all", conflicts_with = "all")]
         amount_sat: Option<u64>,
-        /// Pay everything less the fees, from the wallet and the fee reserve.
+        /// Pay everything less the fees, from the wallet and the fee reserve's pool.
         #[arg(long)]
         all: bool,
         /// The largest total of the fees [default: twice the estimate, and at least 10000].
         #[arg(long)]
         max_fee_sat: Option<u64>,
-        /// Spend only from the watchtower's fee reserve.
+        /// Spend only from the fee reserve's pool. Lower fee_reserve_sat to return fee outputs to it.
         #[arg(long)]
         fee_reserve: bool,
     },
@@ -171,6 +172,9 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
                 max_fee_sat,
             };
             let follower = follow_wallet(cluster, operator.ledger()).await?;
+            if order.accounts.contains(&Account::FeeReserve) {
+                report_fee_outputs(cluster, &follower);
+            }
             let withdrawal = plan_withdrawal(cluster, &follower, &order).await?;
             (Act::Withdraw(withdrawal), Vec::new())
         }
@@ -320,4 +324,18 @@ fn parse_identity(text: &str) -> Result<PublicIdentity, String> {
                 "expected a public key or an identity file: {error}"
             )),
         })
+}
+
+/// Tells the operator about the part of the fee reserve that no withdrawal can spend.
+fn report_fee_outputs(cluster: &Cluster, ledger: &dyn LedgerView) {
+    let split_sat: u64 = [Account::FeeOutput, Account::FeeChange]
+        .map(|account| ledger.get_balance_sat(cluster.get_script(account)))
+        .iter()
+        .sum();
+    if split_sat > 0 {
+        eprintln!(
+            "{split_sat} sat of the fee reserve are in fee outputs, which this withdrawal does NOT spend. \
+             To withdraw them, lower fee_reserve_sat, and wait until a watchtower has returned them to the pool."
+        );
+    }
 }

@@ -1,7 +1,7 @@
 //! Whether the cluster can forward, close and punish now, and what prevents it.
 
 use lnquorum_client::{HtlcRefusal, RefusalScope};
-use lnquorum_protocol::MAX_TIP_AGE_S;
+use lnquorum_protocol::{MAX_TIP_AGE_S, MIN_BUDGETED_SAT};
 use lnquorum_setup::Name;
 use serde::Serialize;
 
@@ -10,6 +10,8 @@ use super::report::{StatusReport, VoterRow};
 
 /// At the default poll interval, a running watchtower completes a pass every 10 s.
 const MAX_PASS_AGE_S: u64 = 300;
+/// A pool from which a watchtower can create the two fee outputs of a forward.
+const MIN_POOL_SAT: u64 = 25_000;
 
 /// Whether the cluster can do one thing, from the best answer to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -91,6 +93,7 @@ impl StatusReport {
             is_suspended.then(|| Problem::from_refusal(HtlcRefusal::Suspended, [No, Yes, Yes])),
             self.check_signers().or_else(|| self.check_ledger_views()),
             self.check_fee_reserve(),
+            self.check_missing_budgets(),
         ];
         let mut problems = Vec::from_iter(checks.into_iter().flatten());
         for problem in self.list_node_refusals() {
@@ -304,50 +307,57 @@ impl StatusReport {
                 verdicts: [Unknown, Yes, Yes],
             });
         };
-        let (total_sat, limit_sat) = (reserve.allowance_total_sat, reserve.allowance_limit_sat);
-        let (reason, remedy, verdicts) = if reserve.balance_sat == 0 {
-            (
-                "the fee reserve is empty".into(),
-                DEPOSIT,
-                [No, Limited, Yes],
-            )
-        } else if limits.limits.fee_reserve_sat == 0 {
+        let (balance_sat, total_sat) = (reserve.balance_sat, limits.limits.fee_reserve_sat);
+        let (cause, remedy) = if balance_sat == 0 {
+            ("the fee reserve is empty".into(), DEPOSIT)
+        } else if total_sat == 0 {
             (
                 "fee_reserve_sat is 0".into(),
                 "raise it with the amendment `limits`",
-                [No, Yes, Yes],
             )
-        } else if total_sat >= limit_sat && limit_sat < limits.limits.fee_reserve_sat {
-            let balance_sat = reserve.balance_sat;
-            let locks = match balance_sat.saturating_sub(limit_sat) {
-                0 => String::new(),
-                locked_sat => {
-                    format!(", less {locked_sat} sat for the watchtowers' minimum locks,")
-                }
-            };
-            (
-                format!(
-                    "the fee reserve's balance of {balance_sat} sat{locks} backs allowances of {limit_sat} sat, and {total_sat} sat are in use"
-                ),
-                DEPOSIT,
-                [No, Yes, Yes],
-            )
-        } else if total_sat >= limit_sat {
-            (
-                format!(
-                    "the fee reserve backs allowances of {limit_sat} sat, and {total_sat} sat are in use"
-                ),
-                HtlcRefusal::FeeReserve.get_remedy(),
-                [No, Yes, Yes],
-            )
-        } else {
+        } else if reserve.max_forward_sat >= MIN_BUDGETED_SAT {
             return None;
+        } else if reserve.fee_output_sat == 0 && reserve.pool_sat >= total_sat.min(MIN_POOL_SAT) {
+            (
+                "no fee output is at depth yet".into(),
+                "wait for a watchtower's transaction and its confirmations, or read its log",
+            )
+        } else if balance_sat < total_sat {
+            let cause = format!("the fee reserve has only {balance_sat} of {total_sat} sat");
+            (cause, DEPOSIT)
+        } else {
+            let cause = format!(
+                "only {} of the fee outputs' {} sat are free",
+                reserve.free_sat, reserve.fee_output_sat
+            );
+            (cause, HtlcRefusal::FeeReserve.get_remedy())
+        };
+        let can_forward = if limits.limits.uses_fee_outputs {
+            Limited
+        } else {
+            No
         };
         Some(Problem {
             code: HtlcRefusal::FeeReserve.name(),
-            reason,
+            reason: format!("{cause}, so HTLCs from {MIN_BUDGETED_SAT} sat up are refused"),
             remedy,
-            verdicts,
+            verdicts: [
+                can_forward,
+                if balance_sat == 0 { Limited } else { Yes },
+                Yes,
+            ],
+        })
+    }
+
+    fn check_missing_budgets(&self) -> Option<Problem> {
+        let count = self.fee_reserve?.missing_budget_count;
+        (count > 0).then(|| Problem {
+            code: "missing_budgets",
+            reason: format!(
+                "{count} forwards from before the upgrade have no budget yet, so only the pool and the wallet pay for their claims"
+            ),
+            remedy: "keep the node running until it has found free fee outputs for them",
+            verdicts: [Yes, Limited, Yes],
         })
     }
 

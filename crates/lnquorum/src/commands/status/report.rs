@@ -420,8 +420,12 @@ fn select_fee_reserve(answers: &[&VoterAnswer], k: u8) -> Option<FeeReserveUsage
     };
     Some(FeeReserveUsage {
         balance_sat: select(|reserve| reserve.balance_sat)?,
-        allowance_limit_sat: select(|reserve| reserve.allowance_limit_sat)?,
-        allowance_total_sat: select(|reserve| reserve.allowance_total_sat)?,
+        pool_sat: select(|reserve| reserve.pool_sat)?,
+        fee_output_sat: select(|reserve| reserve.fee_output_sat)?,
+        free_sat: select(|reserve| reserve.free_sat)?,
+        max_forward_sat: select(|reserve| reserve.max_forward_sat)?,
+        unbudgeted_sat: select(|reserve| reserve.unbudgeted_sat)?,
+        missing_budget_count: select(|reserve| reserve.missing_budget_count)?,
     })
 }
 

@@ -50,12 +50,18 @@ fn build_report() -> StatusReport {
         limits: Some(CurrentLimits {
             settings_version: 0,
             suspended: false,
-            limits: Limits::default(),
+            limits: Limits {
+                uses_fee_outputs: true,
+                ..Limits::default()
+            },
         }),
         fee_reserve: Some(FeeReserveUsage {
-            balance_sat: 800,
-            allowance_limit_sat: 1000,
-            allowance_total_sat: 999,
+            balance_sat: 11_000_000,
+            pool_sat: 1_000_000,
+            fee_output_sat: 10_000_000,
+            free_sat: 16_000,
+            max_forward_sat: 15_340,
+            ..FeeReserveUsage::default()
         }),
         voters: names.map(build_voter).collect(),
         ..StatusReport::default()
@@ -191,24 +197,23 @@ fn missing_coordinators_are_reported() {
 }
 
 #[test]
-fn reserve_below_its_limit_needs_only_a_deposit_and_names_the_minimum_locks() {
-    let mut report = build_report();
-    report.fee_reserve = Some(FeeReserveUsage {
-        balance_sat: 300_000,
-        allowance_limit_sat: 0,
-        allowance_total_sat: 0,
-    });
-    let problem = &Diagnosis::from_report(&report).problems[0];
-    assert!(
-        problem.reason.contains("minimum locks"),
-        "{}",
-        problem.reason
-    );
-    assert!(
-        !problem.remedy.contains("fee_reserve_sat"),
-        "{}",
-        problem.remedy
-    );
+fn reserve_without_free_outputs_has_the_remedy_for_its_cause() {
+    for (pool_sat, fee_output_sat, expected_remedy) in [
+        (300_000, 0, "wait for a watchtower"),
+        (10_000, 0, "deposit to the address"),
+        (15_000, 280_000, "deposit to the address"),
+        (500_000, 10_000_000, "raise fee_reserve_sat"),
+    ] {
+        let mut report = build_report();
+        report.fee_reserve = Some(FeeReserveUsage {
+            balance_sat: pool_sat + fee_output_sat,
+            pool_sat,
+            fee_output_sat,
+            ..FeeReserveUsage::default()
+        });
+        let remedy = Diagnosis::from_report(&report).problems[0].remedy;
+        assert!(remedy.contains(expected_remedy), "{remedy}");
+    }
 }
 
 #[test]
@@ -220,13 +225,18 @@ fn limits_that_stop_forwards_are_reported() {
     );
     assert_diagnosis(
         |report| report.limits.as_mut().unwrap().limits.fee_reserve_sat = 0,
-        [No, Yes, Yes],
+        [Limited, Yes, Yes],
         &["fee_reserve"],
     );
     assert_diagnosis(
-        |report| report.fee_reserve.as_mut().unwrap().allowance_total_sat = 1000,
-        [No, Yes, Yes],
+        |report| report.fee_reserve.as_mut().unwrap().max_forward_sat = 5_999,
+        [Limited, Yes, Yes],
         &["fee_reserve"],
+    );
+    assert_diagnosis(
+        |report| report.fee_reserve.as_mut().unwrap().missing_budget_count = 1,
+        [Yes, Limited, Yes],
+        &["missing_budgets"],
     );
     assert_diagnosis(
         |report| report.fee_reserve = None,

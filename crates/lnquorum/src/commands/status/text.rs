@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use lnquorum_client::VoterState;
 
-use lnquorum_protocol::WATCHTOWER_LAG_BLOCKS;
+use lnquorum_protocol::{MIN_BUDGETED_SAT, WATCHTOWER_LAG_BLOCKS};
 
 use super::Status;
 use super::diagnosis::{Diagnosis, Problem, Verdict};
@@ -98,9 +98,22 @@ impl Display for StatusReport {
         if let Some(reserve) = self.fee_reserve {
             writeln!(
                 output,
-                "Fee reserve   {} sat; allowances use {} of {} sat",
-                reserve.balance_sat, reserve.allowance_total_sat, reserve.allowance_limit_sat
+                "Fee reserve   {} sat: {} in the pool, and {} in fee outputs, of which {} are free",
+                reserve.balance_sat, reserve.pool_sat, reserve.fee_output_sat, reserve.free_sat
             )?;
+            write!(
+                output,
+                "Forwards      of up to {} sat",
+                reserve.max_forward_sat
+            )?;
+            if let Some(current) = &self.limits {
+                write!(
+                    output,
+                    "; those below {MIN_BUDGETED_SAT} sat use {} of {} sat",
+                    reserve.unbudgeted_sat, current.limits.max_unbudgeted_sat
+                )?;
+            }
+            writeln!(output)?;
         }
         let (channel_count, htlc_count) = (
             format_optional(self.open_channel_count),

@@ -116,15 +116,16 @@ async fn read_balances(fixture: &Fixture, open_channels: &[ChannelId]) -> Balanc
     }
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     let cluster = Cluster::new(directory.manifest).unwrap();
-    for (account, kind) in Account::ALL
-        .into_iter()
-        .zip([AccountKind::Wallet, AccountKind::FeeReserve])
-    {
+    for account in Account::ALL {
+        let kind = match account {
+            Account::Wallet => AccountKind::Wallet,
+            _ => AccountKind::FeeReserve,
+        };
         let balance = fixture
             .ledger
             .get_balance(cluster.get_script(account))
             .await;
-        balances.insert((kind, None), balance.unwrap().to_sat() as i64 * 1000);
+        *balances.entry((kind, None)).or_default() += balance.unwrap().to_sat() as i64 * 1000;
     }
     balances
 }

@@ -4,7 +4,9 @@ use std::process::{Command, Stdio};
 
 use lnquorum_protocol::{Act, Cluster};
 use lnquorum_setup::{CoordinatorDirectory, Name, approve_locally};
-use lnquorum_testkit::cluster::{LocalCluster, Process, ReservedPort, build_reserve_outputs};
+use lnquorum_testkit::cluster::{
+    LocalCluster, Process, ReservedPort, build_reserve_outputs, count_reserve_blocks,
+};
 use lnquorum_testkit::peers::{HtlcChange, Resolution};
 use serde_json::{Value, json};
 
@@ -64,9 +66,14 @@ impl Monitored {
             .load_coordinator(Name::Node)
             .unwrap()
             .manifest;
-        let outputs = build_reserve_outputs(&Cluster::new(manifest).unwrap());
+        let cluster = Cluster::new(manifest).unwrap();
+        let outputs = build_reserve_outputs(&cluster);
         fixture.ledger.fund(&outputs).await.unwrap();
-        let height = fixture.ledger.mine(1).await.unwrap();
+        let height = fixture
+            .ledger
+            .mine(count_reserve_blocks(&cluster))
+            .await
+            .unwrap();
         let balance_sat: u64 = outputs.iter().map(|output| output.value.to_sat()).sum();
         wait_for_status(fixture, |status| {
             let mut voters = status["voters"].as_array().unwrap().iter();
@@ -122,7 +129,7 @@ async fn empty_fee_reserve_shows_in_the_status_the_log_and_the_metrics() {
         node,
         watchtower,
     } = &monitored;
-    let expected = "The cluster CANNOT forward, can only PARTLY close and can punish: the fee reserve is empty; deposit";
+    let expected = "The cluster CANNOT forward, can only PARTLY close and can punish: the fee reserve is empty, so HTLCs from 6000 sat up are refused; deposit";
     wait_for_first_line(fixture, expected).await;
     for _ in 0..3 {
         assert_eq!(

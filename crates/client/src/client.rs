@@ -5,7 +5,6 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use futures::future::join;
 use lnquorum_crypto::{DeviceSet, VoterSet};
 use lnquorum_protocol::{Cluster, HtlcPreimage, Settings, Slot, ValidationContext};
 use parking_lot::{Mutex, RwLock};
@@ -21,6 +20,7 @@ use tokio_util::task::TaskTracker;
 use crate::ClientOptions;
 use crate::allowances::Allowances;
 use crate::approvals::Approvals;
+use crate::budgets::Budgets;
 use crate::catch_up::table_transfer::RecentTableSteps;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::clock::Clock;
@@ -61,6 +61,7 @@ pub(crate) struct Shared {
     pub slot_pool: SlotPool,
     pub point_fetcher: PointFetcher,
     pub allowances: Allowances,
+    pub budgets: Budgets,
     pub recent_table_steps: Mutex<RecentTableSteps>,
     /// The preimages for which [`Client::record_preimage_if_unsettled`] has not finished.
     pub unrecorded_preimages: Mutex<BTreeSet<(Slot, HtlcPreimage)>>,
@@ -123,6 +124,7 @@ impl Client {
                 slot_pool: SlotPool::default(),
                 point_fetcher: PointFetcher::default(),
                 allowances: Allowances::default(),
+                budgets: Budgets::default(),
                 recent_table_steps: Mutex::default(),
                 unrecorded_preimages: Mutex::default(),
                 claimed_preimages: Mutex::default(),
@@ -157,7 +159,11 @@ impl Client {
             client.spawn(Self::replicate_logged_statements);
             client.spawn(async |client| {
                 client.wait_until_recovered().await;
-                join(client.run_slot_pool(), client.run_allowance_upkeep()).await;
+                tokio::join!(
+                    client.run_slot_pool(),
+                    client.run_allowance_upkeep(),
+                    client.run_budget_upkeep()
+                );
             });
         } else {
             client.shared.recovered.cancel();

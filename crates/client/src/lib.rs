@@ -14,6 +14,7 @@
 mod allowances;
 mod approvals;
 mod backoff;
+mod budgets;
 mod catch_up;
 mod claims;
 mod client;

@@ -233,9 +233,13 @@ impl Client {
         let slot = certified.state.slot;
         let is_due =
             (certified.state.sequence).is_multiple_of(certified.state.get_checkpoint_interval());
-        if self.shared.slots.insert_state(certified) && is_due {
+        if !self.shared.slots.insert_state(certified) {
+            return;
+        }
+        if is_due {
             self.schedule_checkpoint(slot);
         }
+        self.observe_budgets(slot);
     }
 
     /// Verifies and stores a state from `voter`, unless it is not newer. Returns `false` if the

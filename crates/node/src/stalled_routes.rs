@@ -4,6 +4,7 @@
 //! cancels that ticket first. The upstream peer closes the incoming channel of an HTLC that
 //! expires, so the node writes off a small forward that the ledger has not resolved by then.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,7 +66,7 @@ async fn follow_certified_routes(node: &Node) {
 /// A step stays pending at a minority of the voters if its channel closes, because no later step
 /// follows. A watchtower counts its routes too.
 async fn follow_pending_routes(node: &Node) {
-    let mut last_height = None;
+    let (mut last_height, mut read_slots) = (None, HashSet::new());
     loop {
         let previous_height = last_height.unwrap_or(0);
         let height = wait_for_pass(node, &mut last_height).await;
@@ -82,8 +83,10 @@ async fn follow_pending_routes(node: &Node) {
         let handles = futures::stream::iter(handles);
         let pass = handles.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |handle| {
             let state = handle.get_state();
-            let is_candidate = (state.channel.iter().flat_map(|channel| &channel.htlcs))
-                .any(may_have_pending_route);
+            // The step that holds an HTLC can route it too, and then no certified state has the HTLC.
+            let is_candidate = (node.client.uses_fee_outputs() && read_slots.insert(state.slot))
+                || (state.channel.iter().flat_map(|channel| &channel.htlcs))
+                    .any(may_have_pending_route);
             async move {
                 tokio::task::consume_budget().await;
                 if is_candidate {

@@ -61,6 +61,9 @@ impl Client {
     /// not signed within seconds, the client may remove the HTLC's released route and bar it from
     /// routes in a step of its own, which returns its allowance.
     pub fn abandon_htlc(&self, slot: Slot, htlc_id: u64) {
+        if self.uses_fee_outputs() {
+            return self.abandon_backing(slot, htlc_id);
+        }
         let mut plan = self.shared.allowances.plan.lock();
         plan.stall_candidates.push_back(StallCandidate {
             is_abandoned: true,

@@ -59,7 +59,7 @@ impl Client {
         let (states, now) = (self.list_states(), Instant::now());
         self.with_plan(|plan, validation_context| {
             for state in &states {
-                if let Some(channel) = &state.channel {
+                if let Some(channel) = state.channel.as_ref().filter(|_| !self.uses_fee_outputs()) {
                     let is_closing = self.has_close_request(state.slot);
                     plan.restore_channel(state.slot, channel, is_closing, now, validation_context);
                     plan.assign_shares(state, validation_context);

@@ -3,10 +3,12 @@
 
 mod closing;
 mod fee_budget;
+mod htlc_ids;
 mod replacement;
 
 pub use closing::{build_closing_proposal, check_shutdown, check_update_after_shutdown};
 pub use fee_budget::{
     FeeBudget, check_new_offers, compute_affordable_feerate, compute_spendable_msat,
 };
+pub use htlc_ids::iter_added_htlcs;
 pub use replacement::{check_replaceable, is_at_probe_limit, iter_droppable_htlcs, needs_probe};

@@ -12,6 +12,7 @@ use lnquorum_protocol::{
 };
 use tokio::time::Instant;
 
+use crate::budgets::statements::StatementTally;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
 use crate::links::link::Waiter;
@@ -131,6 +132,7 @@ impl StepDriver {
             .difference(tally.list_standby_devices().into());
         let mut exchange = Exchange::start_each(client, asked, build_request);
         let mut locked = LockedOutputs::new(tally.get_digest());
+        let mut budget_statements = StatementTally::from_step(cluster, &step.step, state);
         let mut outdated_at = None;
         while !tally.has_quorum() {
             let (vote_count, wake_time) = (
@@ -140,6 +142,7 @@ impl StepDriver {
             match exchange.receive_in_batches(vote_count, wake_time).await {
                 Some((voter, Response::StepVote(response))) => {
                     if tally.add_vote(voter, &response.vote, Instant::now()) {
+                        budget_statements.add_verdicts(cluster, voter, &response.budget_statements);
                         locked.add_vote(voter, *response);
                         continue;
                     }
@@ -208,6 +211,7 @@ impl StepDriver {
         });
         self.proposer.record_votes();
         client.retain_table_step(step, &certified);
+        client.store_budget_statements(budget_statements);
         client.install_state(certified.clone());
         self.announce_certificate(&certified, step, &exchange, standby_devices);
         Ok(Some((exchange, locked)))

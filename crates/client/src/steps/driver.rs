@@ -77,7 +77,7 @@ impl StepDriver {
         let (client, entry) = (self.client.clone(), self.entry.clone());
         let StepRequest {
             slot,
-            operations,
+            mut operations,
             note,
             peer_nonce,
         } = request;
@@ -95,12 +95,15 @@ impl StepDriver {
         }
         let statements = (client.obtain_statements(&entry, parent.as_deref(), &operations)).await?;
         // Such a step takes a channel's ownership or shortens its lists, and announces no update.
-        if !matches!(operations[..], [Operation::RaiseTicketFloor(_)]) {
+        if !matches!(operations[..], [] | [Operation::RaiseTicketFloor(_)]) {
             client.prefetch_points(slot);
         }
-        let adds_route = operations
-            .iter()
-            .any(|operation| matches!(operation, Operation::RouteHtlc { .. }));
+        let _requests = (parent.as_ref())
+            .and_then(|parent| client.add_budget_operations(&parent.state, &mut operations));
+        let adds_route = !client.uses_fee_outputs()
+            && operations
+                .iter()
+                .any(|operation| matches!(operation, Operation::RouteHtlc { .. }));
         if adds_route {
             Box::pin(client.wait_for_confirming_quorum()).await;
         }

@@ -145,5 +145,5 @@ fn has_route_with_allowance(
             .describe_incoming(state.slot, channel, htlc, outgoing.channel.as_ref())
             .map(drop)
     };
-    operations.iter().find_map(describe_source).is_some()
+    !settings.limits.uses_fee_outputs && operations.iter().find_map(describe_source).is_some()
 }

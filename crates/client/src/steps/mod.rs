@@ -10,6 +10,7 @@ pub(crate) mod driver;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod lagging_voters;
+pub(crate) mod own_steps;
 mod ownership;
 pub(crate) mod precheck;
 mod promise_tally;

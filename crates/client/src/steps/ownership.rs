@@ -11,7 +11,8 @@ use lnquorum_protocol::{Operation, Phase, Slot};
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::steps::driver::StepDriver;
-use crate::{Client, ResumedSlot, StepRequest};
+use crate::steps::own_steps::build_empty_operation;
+use crate::{Client, ResumedSlot};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -23,10 +24,7 @@ impl Client {
         let entry = self.shared.slots.find_entry(slot)?;
         let data = entry.data.lock();
         let certified = data.certified.as_ref().filter(|_| !data.has_own_step)?;
-        Some(match &certified.state.channel {
-            Some(channel) => Operation::RaiseTicketFloor(channel.tickets.floor),
-            None => Operation::AttachChecks(Vec::new()),
-        })
+        Some(build_empty_operation(&certified.state))
     }
 
     /// [`Self::finish_steps`], and then the step of [`Self::plan_ownership_step`], which keeps a
@@ -115,17 +113,6 @@ impl StepDriver {
         let Some(operation) = self.client.plan_ownership_step(self.slot) else {
             return Ok(());
         };
-        let note = {
-            let data = self.entry.data.lock();
-            let current = (data.certified.as_ref()).map(|certified| certified.certificate.header);
-            (data.note.clone()).filter(|(header, _)| Some(*header) == current)
-        };
-        let request = StepRequest {
-            slot: self.slot,
-            operations: vec![operation],
-            note: note.map(|(_, bytes)| bytes).unwrap_or_default(),
-            peer_nonce: None,
-        };
-        self.run_step(request).await.map(drop)
+        self.run_own_step(vec![operation]).await
     }
 }

@@ -96,6 +96,8 @@ impl Client {
         }
         let submitted_at = Instant::now();
         let entry = self.require_entry(request.slot)?;
+        // Before the lock: it can need a step of the incoming channel, which may be waiting likewise.
+        self.obtain_offer_backing(&request.operations).await?;
         let mut driver = StepDriver::lock_entry(self, request.slot, entry).await;
         let task = self.spawn(async move |client| {
             if driver.finish_pending_steps().await? {

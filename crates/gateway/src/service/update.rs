@@ -1,11 +1,13 @@
 //! Turns the parts of an update into as few steps as the cluster allows.
 
+use futures::future::join_all;
 use lnquorum_channel::Side;
 use lnquorum_client::peer_rules::{check_new_offers, check_replaceable};
 use lnquorum_client::{
     ClientError, CommitmentSignatures, HtlcRefusal, Origin, PendingOutput, RevocationSecret,
 };
 use lnquorum_crypto::PublicNonce;
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Backing, Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Source,
     Ticket, Transition, Update, Violation,
@@ -124,6 +126,7 @@ impl Service {
             (self.plan_signing(slot, commitment, stores_secret, &mut own)).await?;
         }
         self.check_new_updates(slot.get_channel()?, own.list_new_updates())?;
+        self.obtain_backing(slot, own.list_new_updates()).await?;
         let new_tickets = own.list_new_tickets();
         if !new_tickets.is_empty()
             || !linked_slots.is_empty()
@@ -156,6 +159,50 @@ impl Service {
             revocation,
             signatures,
         })
+    }
+
+    /// Waits until each forward in `updates` is backed. An error names its ticket, which the caller can omit.
+    async fn obtain_backing(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        updates: &[LocalUpdate],
+    ) -> CallResult<()> {
+        let forwards = updates.iter().filter_map(|update| match *update {
+            Update::Add {
+                funding: (ticket, Backing::Forward(source)),
+                ..
+            } => Some((source, ticket)),
+            _ => None,
+        });
+        let forwards = Vec::from_iter(
+            forwards.filter(|&(source, ticket)| !self.client.is_forward_backed(source, ticket)),
+        );
+        let obtain = async |&(source, ticket): &(Source, Ticket)| {
+            let attempt = || {
+                (self.client)
+                    .run_while_available(self.client.obtain_forward_backing(source, ticket))
+            };
+            let height = self.follower.get_height();
+            match attempt().await {
+                // Only a current view may refuse, because a recent block can add fee outputs.
+                Err(ClientError::Rejected(_))
+                    if self.wait_for_ledger().await && self.follower.get_height() != height =>
+                {
+                    attempt().await
+                }
+                result => result,
+            }
+        };
+        let results = join_all(forwards.iter().map(obtain)).await;
+        for ((_, ticket), result) in forwards.into_iter().zip(results) {
+            if let Err(ClientError::Rejected(refusal @ Refusal::Policy(_))) = &result {
+                let reason = HtlcRefusal::from_rejection(refusal);
+                self.client.record_refused_forward(slot.state.slot, reason);
+            }
+            (slot.check_result(result, Origin::OwnUpdate))
+                .map_err(|error| error.with_ticket(Some(ticket)))?;
+        }
+        Ok(())
     }
 
     /// Without merged steps, a hold must be certified before the revocation that it allows.

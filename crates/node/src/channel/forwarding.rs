@@ -1,15 +1,16 @@
 //! Both halves of a forward.
 //!
 //! The incoming channel allocates a ticket of the outgoing one, certifies the route, and sends an
-//! [`Offer`] once its HTLC is irrevocable. The outgoing channel answers with an [`Outcome`], and
+//! [`Offer`] once its HTLC is irrevocable and has its budgets. The outgoing channel answers with an [`Outcome`], and
 //! keeps the evidence for it until the incoming channel drops the ticket.
 
 use std::collections::btree_map::Entry;
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use lnquorum_channel::{Htlc, Side};
-use lnquorum_client::{ClientError, HtlcRefusal};
+use lnquorum_client::{Client, ClientError, HtlcRefusal};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Backing, Channel, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Slot, Source,
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
-use super::{ChannelTask, Input, Offer, Outcome, get_channel};
+use super::{ChannelHandle, ChannelTask, Input, Offer, Outcome, get_channel};
 use crate::failure_reason::{ForwardFailure, INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS};
 use crate::node::{check_offer_expiry, is_expiry_too_soon};
 use crate::stalled_routes::cancel_ticket;
@@ -73,6 +74,17 @@ impl ChannelTask {
     fn set_first_failure(&self, htlc_id: u64, failure: ForwardFailure) {
         (self.handle.shared.lock().failure_reasons.entry(htlc_id))
             .or_insert_with(|| failure.encode());
+    }
+
+    /// Drops the routes that a step which was not accepted has left for the peer's new HTLCs. After a
+    /// reconnection, the peer can give their ids to other HTLCs.
+    pub(super) fn drop_unheld_routes(&mut self) {
+        let unheld = (self.routes).split_off(&get_channel(&self.state).next_remote_htlc_id);
+        for route in unheld.into_values().filter_map(|entry| entry.route) {
+            if let Some(outgoing) = self.node.registry.find_by_slot(route.slot) {
+                outgoing.drop_ticket(route.ticket);
+            }
+        }
     }
 
     fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, HtlcRefusal> {
@@ -351,12 +363,13 @@ impl ChannelTask {
                     Some(&Instruction::Forward { payload, .. }) => Some(payload),
                     _ => None,
                 };
-                outgoing.send_input(Input::Offer(Box::new(Offer {
+                let offer = Offer {
                     route,
                     backing: Backing::Forward(source),
                     payment_hash: htlc.payment_hash,
                     payload,
-                })));
+                };
+                send_backed_offer(&self.node.client, outgoing, source, Box::new(offer));
             }
         } else if is_due && instruction.is_none() && !self.resolutions.contains_key(&htlc.id) {
             self.routes.insert(
@@ -551,6 +564,32 @@ impl ChannelTask {
         }));
         operations
     }
+}
+
+/// Hands `offer` to `outgoing` once the forward of `source` has its budgets, so that no step of that
+/// channel waits for them. If it gets none, `outgoing` cancels its ticket.
+fn send_backed_offer(
+    client: &Client,
+    outgoing: Arc<ChannelHandle>,
+    source: Source,
+    mut offer: Box<Offer>,
+) {
+    let (client, ticket) = (client.clone(), offer.route.ticket);
+    if offer.payload.is_none() || client.is_forward_backed(source, ticket) {
+        return outgoing.send_input(Input::Offer(offer));
+    }
+    tokio::spawn(async move {
+        if let Err(error) = client.obtain_forward_backing(source, ticket).await {
+            tracing::debug!(source.slot, source.htlc_id, %error, "a forward gets no backing");
+            let reason = match &error {
+                ClientError::Rejected(refusal) => HtlcRefusal::from_rejection(refusal),
+                _ => HtlcRefusal::NoQuorum,
+            };
+            (outgoing.shared.lock().cancellation_reasons).insert(ticket, reason);
+            offer.payload = None;
+        }
+        outgoing.send_input(Input::Offer(offer));
+    });
 }
 
 /// Tells whether a route of `amount_msat` exceeds our balance in `channel`, with the HTLCs that we have

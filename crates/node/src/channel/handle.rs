@@ -86,6 +86,8 @@ pub(super) struct Shared {
     /// The tickets that a route of another slot names, or is about to name.
     pub routed_tickets: BTreeSet<Ticket>,
     pub next_ticket: Ticket,
+    /// Why the incoming channel has given up those of `routed_tickets` that it wants cancelled.
+    pub cancellation_reasons: BTreeMap<Ticket, HtlcRefusal>,
     /// The reasons for failing incoming HTLCs, by id. They are not stored.
     pub failure_reasons: BTreeMap<u64, Vec<u8>>,
 }
@@ -118,6 +120,7 @@ impl ChannelHandle {
                 deferred_failure_reason: None,
                 routed_tickets: BTreeSet::new(),
                 next_ticket,
+                cancellation_reasons: BTreeMap::new(),
                 failure_reasons: BTreeMap::new(),
             }),
             wakeup: Notify::new(),
@@ -286,7 +289,9 @@ impl ChannelHandle {
 
     /// Lets the channel forget a ticket. No certified or pending route of a live slot may name it.
     pub fn drop_ticket(&self, ticket: Ticket) {
-        self.shared.lock().routed_tickets.remove(&ticket);
+        let mut shared = self.shared.lock();
+        shared.routed_tickets.remove(&ticket);
+        shared.cancellation_reasons.remove(&ticket);
     }
 
     /// Tells whether the channel is reestablished on a connection that is still open.

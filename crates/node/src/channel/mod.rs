@@ -204,6 +204,8 @@ impl ChannelTask {
             let mut ledger_changes = (self.get_channel().phase != Phase::Ready)
                 .then(|| self.node.ledger_changes.subscribe());
             self.wake_at = None;
+            let (client, slot) = (self.node.client.clone(), self.handle.slot);
+            let sequence = client.get_state(slot).map_or(0, |state| state.sequence);
             // Boxed, so that an idle task does not hold the memory of a step.
             match Box::pin(self.advance()).await {
                 Ok(_) if self.state.get_next_local_number() == 0 => return,
@@ -218,6 +220,7 @@ impl ChannelTask {
             tokio::select! {
                 biased;
                 () = self.handle.wakeup.notified() => {}
+                _ = client.wait_for_state_after(slot, sequence) => {}
                 Some(()) = async { Box::pin(sleep_until(wake_at?)).await; Some(()) } => {}
                 Some(_) = async { Some(ledger_changes.as_mut()?.changed().await) } => {}
             }
@@ -234,6 +237,7 @@ impl ChannelTask {
             return Ok(true);
         }
         node.client.check_slot_unretired(self.handle.slot)?;
+        self.adopt_client_steps();
         self.read_inputs()?;
         let has_advanced = self.advance_reestablish().await?
             || self.advance_opening().await?
@@ -246,6 +250,27 @@ impl ChannelTask {
             self.check_reply_timeout()?;
         }
         Ok(has_advanced)
+    }
+
+    /// Adopts the state after the client's own steps, which admit and end budgets and bar stalled HTLCs.
+    /// They send no message and leave the commitments unchanged.
+    fn adopt_client_steps(&mut self) {
+        let list_numbers = |state: &SlotState| {
+            let channel = get_channel(state);
+            let local_numbers = (state.revoked_count, state.get_next_local_number());
+            (
+                channel.phase,
+                local_numbers,
+                channel.history.count,
+                channel.next_remote_number,
+            )
+        };
+        if let Some(state) = self.node.client.get_state(self.handle.slot)
+            && state.sequence > self.state.sequence
+            && list_numbers(&state) == list_numbers(&self.state)
+        {
+            self.set_state(state);
+        }
     }
 
     fn read_inputs(&mut self) -> Result<(), Interruption> {

@@ -6,8 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Htlc, Side};
-use lnquorum_client::peer_rules::FeeBudget;
-use lnquorum_protocol::{Backing, Channel, LiveHtlc, Operation, Route, Stage};
+use lnquorum_client::peer_rules::{FeeBudget, iter_added_htlcs};
+use lnquorum_protocol::{
+    Backing, Channel, HtlcRouting, LiveHtlc, Operation, Route, Stage, needs_budget,
+};
 use tokio::time::Instant;
 
 use super::fees::select_feerate;
@@ -163,6 +165,28 @@ impl<'a> Planner<'a> {
             .collect()
     }
 
+    /// Lists the other incoming HTLCs that need a route, if their forwards need budgets. A route in the
+    /// step that holds the HTLC lets the step that makes it irrevocable admit them.
+    pub fn list_budgeted_htlcs(
+        &self,
+        resolutions: &BTreeMap<u64, Resolution>,
+        instructions: &BTreeMap<u64, Instruction>,
+    ) -> Vec<(Htlc, Instruction)> {
+        let revocable = self.channel.htlcs.iter().filter(|live| {
+            live.link == HtlcRouting::Incoming(None) && live.stage < self.get_committed_stage()
+        });
+        (revocable.map(|live| live.htlc))
+            .chain(iter_added_htlcs(self.channel, &self.plan.required))
+            .filter(|htlc| !resolutions.contains_key(&htlc.id))
+            .filter_map(|htlc| match *instructions.get(&htlc.id)? {
+                instruction @ Instruction::Forward { amount_msat, .. } => {
+                    needs_budget(amount_msat).then_some((htlc, instruction))
+                }
+                _ => None,
+            })
+            .collect()
+    }
+
     pub fn add_route(&mut self, htlc_id: u64, route: Route) {
         self.plan.items.push(Item::Route { htlc_id, route });
     }
@@ -260,13 +284,17 @@ impl<'a> Planner<'a> {
 
     /// Lists the incoming HTLCs that are irrevocably committed after this step.
     fn iter_committed_incoming(&self) -> impl Iterator<Item = &'a LiveHtlc> + use<'a> {
-        let min_stage = if self.plan.stores_secret() {
-            Stage::Returned
-        } else {
-            Stage::Committed
-        };
+        let min_stage = self.get_committed_stage();
         (self.channel.htlcs.iter())
             .filter(move |live| live.htlc.offerer == Side::Remote && live.stage >= min_stage)
+    }
+
+    /// Returns the least stage at which an incoming HTLC is irrevocably committed after this step.
+    fn get_committed_stage(&self) -> Stage {
+        match self.plan.stores_secret() {
+            true => Stage::Returned,
+            false => Stage::Committed,
+        }
     }
 
     fn add_resolutions(&mut self, updates: &OwnUpdates) {

@@ -25,11 +25,13 @@ impl ChannelTask {
             return Ok(false);
         };
         let committed_count = self.count_committed_offers();
+        // Read before the step, whose outcome lets the incoming channel drop the tickets.
+        let cancellation_reasons = self.handle.shared.lock().cancellation_reasons.clone();
         // Nearly every plan is valid, so the dry runs wait until one is rejected.
         let mut result = self.submit_plan(&plan).await;
         if matches!(result, Err(ClientError::Rejected(_))) {
             check_peer_fault(&result, Origin::OwnUpdate)?;
-            // The client bars stalled HTLCs from routes in steps of its own.
+            // The client makes steps of its own, such as the bar of a stalled HTLC.
             if let Some(state) = self.node.client.get_state(self.handle.slot)
                 && state.sequence > self.state.sequence
             {
@@ -45,8 +47,11 @@ impl ChannelTask {
         }
         let step = result?;
         for item in &plan.items {
-            if matches!(item, Item::Cancel(offer) if matches!(offer.backing, Backing::Forward(_))) {
-                self.record_refusal(HtlcRefusal::OfferCancelled);
+            if let Item::Cancel(offer) = item
+                && matches!(offer.backing, Backing::Forward(_))
+            {
+                let reason = cancellation_reasons.get(&offer.route.ticket).copied();
+                self.record_refusal(reason.unwrap_or(HtlcRefusal::OfferCancelled));
             }
         }
 
@@ -151,7 +156,11 @@ impl ChannelTask {
 
     /// Gives each incoming HTLC that needs a route either one or a failure.
     fn allocate_routes(&mut self, planner: &mut Planner) {
-        let htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
+        self.drop_unheld_routes();
+        let mut htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
+        if self.node.client.uses_fee_outputs() {
+            htlcs.extend(planner.list_budgeted_htlcs(&self.resolutions, &self.note.instructions));
+        }
         for (htlc, instruction) in htlcs {
             if self.is_added_after_shutdown(htlc.id) {
                 self.refuse_forward(htlc.id, HtlcRefusal::IncomingClosing);

@@ -7,7 +7,7 @@ use lnquorum_protocol::{Channel, LiveHtlc, Slot};
 use tokio::time::Instant;
 
 #[derive(Default)]
-pub(super) struct HtlcTracker {
+pub(crate) struct HtlcTracker {
     /// By slot and id.
     htlcs: BTreeMap<(Slot, u64), TrackedHtlc>,
 }
@@ -18,7 +18,7 @@ struct TrackedHtlc {
 }
 
 /// An incoming HTLC that needs the fee reserve no more.
-pub(super) struct EndedHtlc {
+pub(crate) struct EndedHtlc {
     pub id: u64,
     pub duration: Duration,
     pub is_fulfilled: bool,

@@ -1,0 +1,319 @@
+//! The calls that back a forward or a received payment: with budgets, or within `max_unbudgeted_sat`.
+
+use lnquorum_channel::{Htlc, Side};
+use lnquorum_protocol::{
+    Backing, Channel, LiveHtlc, Operation, Refusal, Route, Rule, Slot, SlotState, Source, Ticket,
+    Update, needs_budget,
+};
+use tokio::time::{Instant, timeout_at};
+
+use super::STATEMENT_TIMEOUT;
+use super::requests::{BudgetNeed, ProposedRequests, QuotaCheck};
+use super::unbudgeted::UnbudgetedHtlc;
+use crate::Client;
+use crate::client::flatten_task_result;
+use crate::error::{ClientError, Result};
+use crate::steps::driver::StepDriver;
+
+/// How far the budget of a received payment's part has come.
+pub(super) enum PartStatus {
+    Pending,
+    /// An update quorum has the state that admits it.
+    Backed,
+    Failed(ClientError),
+}
+
+impl Client {
+    /// Checks that the fee reserve can back a forward of the incoming `htlc` of the
+    /// channel with `state`, into the channel of `outgoing_slot`, within its peer's quota. It does not
+    /// wait, and a repeated call changes nothing. It also applies the rules `dust_exposure` and
+    /// `fee_exposure`. A forward needs no call, but one before `RouteHtlc` avoids a needless route.
+    pub(crate) fn request_forward_backing(
+        &self,
+        state: &SlotState,
+        htlc: &Htlc,
+        outgoing_slot: Slot,
+    ) -> Result<()> {
+        self.require_state(outgoing_slot)?;
+        let (latest, amount_msat) = (self.check_incoming_htlc(state, htlc)?, htlc.amount_msat);
+        if !needs_budget(amount_msat) {
+            return self.count_unbudgeted(&latest, htlc, amount_msat);
+        }
+        // No budget has this route, because no route has an expiry of 0.
+        let route = Route {
+            slot: outgoing_slot,
+            ticket: 0,
+            amount_msat,
+            cltv_expiry: 0,
+        };
+        self.check_need(
+            &latest,
+            &self.describe_need(latest.get_channel()?, htlc, Some(route)),
+        )
+    }
+
+    /// Tells whether [`Self::obtain_forward_backing`] would succeed at once.
+    pub fn is_forward_backed(&self, source: Source, ticket: Ticket) -> bool {
+        let state = self
+            .get_state(source.slot)
+            .filter(|_| self.uses_fee_outputs());
+        state.is_none_or(|state| {
+            self.count_unbudgeted_forward(&state, source.htlc_id, ticket)
+                .is_ok()
+                && (self.find_forward_need(&state, source.htlc_id, ticket))
+                    .is_none_or(|need| need.is_admitted(&state))
+        })
+    }
+
+    /// Waits, for at most 5 s, until the forward of `source` with `ticket` is backed and can be offered.
+    /// After [`ClientError::Rejected`], cancel the ticket and fail the HTLC. [`Self::submit`] calls it for
+    /// each offer. It returns at once for a forward that a step would refuse for another reason.
+    pub async fn obtain_forward_backing(&self, source: Source, ticket: Ticket) -> Result<()> {
+        let Some(state) = self
+            .get_state(source.slot)
+            .filter(|_| self.uses_fee_outputs())
+        else {
+            return Ok(());
+        };
+        self.count_unbudgeted_forward(&state, source.htlc_id, ticket)?;
+        let find_need = move |client: &Self, state: &SlotState| {
+            client.find_forward_need(state, source.htlc_id, ticket)
+        };
+        self.obtain_budgets(source.slot, find_need).await
+    }
+
+    /// Calls [`Self::obtain_forward_backing`] for each forward that `operations` offer.
+    pub(crate) async fn obtain_offer_backing(&self, operations: &[Operation]) -> Result<()> {
+        for operation in operations {
+            let Operation::SignRemote { updates, .. } = operation else {
+                continue;
+            };
+            for update in updates {
+                if let &Update::Add { funding, .. } = update
+                    && let (ticket, Backing::Forward(source)) = funding
+                {
+                    Box::pin(self.obtain_forward_backing(source, ticket)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts to back the incoming `htlc` of `state` as a part of a received payment, or returns why that
+    /// has failed. [`Self::is_part_backed`] tells when it has succeeded.
+    pub(crate) fn request_part_backing(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
+        let latest = self.check_incoming_htlc(state, htlc)?;
+        if !needs_budget(htlc.amount_msat) {
+            return self.count_unbudgeted(&latest, htlc, htlc.amount_msat);
+        }
+        let source = Source {
+            slot: state.slot,
+            htlc_id: htlc.id,
+        };
+        let need = self.describe_need(latest.get_channel()?, htlc, None);
+        self.with_index(|index| {
+            match index.parts.remove(&source) {
+                Some(PartStatus::Failed(error)) if !error.is_retryable() => return Err(error),
+                Some(PartStatus::Failed(_)) | None => {
+                    self.select_budgets(index, &latest, &need, QuotaCheck::Apply)?;
+                    index.parts.insert(source, PartStatus::Pending);
+                    self.spawn(move |client| client.back_part(source));
+                }
+                Some(status) => drop(index.parts.insert(source, status)),
+            }
+            Ok(())
+        })?
+    }
+
+    /// Tells whether the incoming `htlc` of `slot` needs no budget, or an update quorum has its admitted one.
+    pub(crate) fn is_part_backed(&self, slot: Slot, htlc: &Htlc) -> bool {
+        let htlc_id = htlc.id;
+        !needs_budget(htlc.amount_msat)
+            || self.with_index(|index| {
+                matches!(
+                    index.parts.get(&Source { slot, htlc_id }),
+                    Some(PartStatus::Backed)
+                )
+            }) == Ok(true)
+    }
+
+    /// Waits, for at most `request_timeout`, until no budget of `sources` is pending.
+    pub(crate) async fn wait_for_part_backing(&self, sources: &[Source]) {
+        let deadline = self.compute_deadline();
+        loop {
+            let decided = self.shared.budgets.part_decided.notified();
+            let is_pending = self.with_index(|index| {
+                (sources.iter())
+                    .any(|source| matches!(index.parts.get(source), Some(PartStatus::Pending)))
+            });
+            if is_pending != Ok(true) || timeout_at(deadline, decided).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// No voter checks a part's budget, so its state must not get lost once the preimage is released.
+    async fn back_part(self, source: Source) {
+        let find_need = move |client: &Self, state: &SlotState| {
+            let channel = state.channel.as_ref()?;
+            let live = channel.find_htlc(Side::Remote, source.htlc_id)?;
+            (live.may_need_reserve()).then(|| client.describe_need(channel, &live.htlc, None))
+        };
+        let result = async {
+            self.obtain_budgets(source.slot, find_need).await?;
+            self.store_state_on_quorum(source.slot).await
+        };
+        let status = (result.await).map_or_else(PartStatus::Failed, |()| PartStatus::Backed);
+        self.with_index(|index| index.parts.get_mut(&source).map(|known| *known = status))
+            .ok();
+        self.shared.budgets.part_decided.notify_waiters();
+    }
+
+    /// Requests the budgets that `find_need` finds in the latest state of `slot`, and waits until they
+    /// are admitted or it finds no need.
+    async fn obtain_budgets(
+        &self,
+        slot: Slot,
+        find_need: impl Fn(&Self, &SlotState) -> Option<BudgetNeed> + Copy + Send + Sync + 'static,
+    ) -> Result<()> {
+        let deadline = Instant::now() + STATEMENT_TIMEOUT;
+        let obtain = async {
+            loop {
+                let state = self.require_state(slot)?;
+                let need = find_need(self, &state).filter(|need| !need.is_admitted(&state));
+                let Some(need) = need else { return Ok(()) };
+                self.check_proposing()?;
+                if need.is_requested(&state) {
+                    self.retry_slot(slot);
+                    self.wait_for_state_after(slot, state.sequence).await;
+                    continue;
+                }
+                self.check_need(&state, &need)?;
+                let task = self.spawn(async move |client| {
+                    let list_needs = |state: &SlotState| Vec::from_iter(find_need(&client, state));
+                    (client.request_budgets(slot, list_needs, QuotaCheck::Apply)).await
+                });
+                match flatten_task_result(task.await) {
+                    Ok(()) | Err(ClientError::Superseded) => {}
+                    Err(error @ ClientError::Rejected(_)) => return Err(error),
+                    Err(error) if error.is_retryable() => return Err(error),
+                    // The caller's step is on another channel, which this error must not fail.
+                    Err(error) => return Err(build_refusal("a step that requests it", error)),
+                }
+            }
+        };
+        timeout_at(deadline, obtain).await.unwrap_or_else(|_| {
+            self.check_availability()?;
+            let actual = format_args!("none within {STATEMENT_TIMEOUT:?}");
+            Err(build_refusal("an update quorum's statements", actual))
+        })
+    }
+
+    /// Certifies a step that requests the budgets of `list_needs` which get outputs. It returns the
+    /// error of any other.
+    pub(super) async fn request_budgets(
+        &self,
+        slot: Slot,
+        list_needs: impl Fn(&SlotState) -> Vec<BudgetNeed>,
+        quota_check: QuotaCheck,
+    ) -> Result<()> {
+        let (mut driver, state) = StepDriver::prepare_own_step(self, slot).await?;
+        let mut proposed = ProposedRequests::new(self, &state);
+        let (mut operations, mut result) = (Vec::new(), Ok(()));
+        for need in list_needs(&state) {
+            match proposed.add_need(&state, &need, quota_check) {
+                Ok(requests) => operations.extend(requests),
+                Err(error) => result = Err(error),
+            }
+        }
+        if !operations.is_empty() {
+            driver.run_own_step(operations).await?;
+        }
+        result
+    }
+
+    /// Returns the incoming HTLC `htlc_id` of `state` with its route, if that has the unused `ticket`
+    /// and the HTLC is irrevocable.
+    fn find_offerable_forward(
+        &self,
+        state: &SlotState,
+        htlc_id: u64,
+        ticket: Ticket,
+    ) -> Option<(Htlc, Route)> {
+        let channel = state.channel.as_ref()?;
+        let live = (channel.find_htlc(Side::Remote, htlc_id))
+            .filter(|live| channel.is_irrevocable(live) && live.removal.is_none())?;
+        let route = live.get_route().filter(|route| route.ticket == ticket)?;
+        let outgoing = self.get_state(route.slot)?;
+        (outgoing.channel.as_ref()?.tickets.is_unused(ticket)).then_some((live.htlc, route))
+    }
+
+    fn find_forward_need(
+        &self,
+        state: &SlotState,
+        htlc_id: u64,
+        ticket: Ticket,
+    ) -> Option<BudgetNeed> {
+        let (htlc, route) = self.find_offerable_forward(state, htlc_id, ticket)?;
+        let channel = state.channel.as_ref()?;
+        needs_budget(route.amount_msat).then(|| self.describe_need(channel, &htlc, Some(route)))
+    }
+
+    fn count_unbudgeted_forward(
+        &self,
+        state: &SlotState,
+        htlc_id: u64,
+        ticket: Ticket,
+    ) -> Result<()> {
+        (self.find_offerable_forward(state, htlc_id, ticket)).map_or(Ok(()), |(htlc, route)| {
+            self.count_unbudgeted(state, &htlc, route.amount_msat)
+        })
+    }
+
+    fn check_need(&self, state: &SlotState, need: &BudgetNeed) -> Result<()> {
+        self.with_index(|index| self.select_budgets(index, state, need, QuotaCheck::Apply))??;
+        Ok(())
+    }
+
+    /// Requires that `htlc` of `state` is neither failed nor barred, and within the limits on what a close
+    /// leaves to the miners. Returns the slot's latest state.
+    fn check_incoming_htlc(
+        &self,
+        state: &SlotState,
+        htlc: &Htlc,
+    ) -> Result<std::sync::Arc<SlotState>> {
+        let (channel, latest) = (state.get_channel()?, self.require_state(state.slot)?);
+        let check = |latest: &Channel| {
+            Rule::FeeReserve.require(
+                (latest.find_htlc(Side::Remote, htlc.id)).is_none_or(LiveHtlc::may_need_reserve),
+                "an HTLC that can still be routed or settled",
+                format_args!("HTLC {}, which is failed or barred from routes", htlc.id),
+            )?;
+            channel.check_incoming_exposure(state.slot, &self.get_settings().limits, htlc)
+        };
+        check(latest.get_channel()?).map_err(Refusal::from)?;
+        Ok(latest)
+    }
+
+    /// Counts `amount_msat`, the forward or the payment of `htlc`, against `max_unbudgeted_sat`.
+    fn count_unbudgeted(&self, state: &SlotState, htlc: &Htlc, amount_msat: u64) -> Result<()> {
+        let channel = state.get_channel()?;
+        if !channel.is_unbudgeted(htlc, amount_msat) || channel.is_incoming_finished(htlc.id) {
+            return Ok(());
+        }
+        let source = Source {
+            slot: state.slot,
+            htlc_id: htlc.id,
+        };
+        let counted = UnbudgetedHtlc::new(channel, htlc, amount_msat);
+        let limit_sat = self.get_settings().limits.max_unbudgeted_sat;
+        let result =
+            self.with_index(|index| index.unbudgeted.admit_htlc(source, counted, limit_sat));
+        Ok(result?.map_err(Refusal::from)?)
+    }
+}
+
+fn build_refusal(expected: &str, actual: impl std::fmt::Display) -> ClientError {
+    let expected = format_args!("a budget with {expected}");
+    Refusal::from(Rule::FeeReserve.build_violation(expected, actual)).into()
+}

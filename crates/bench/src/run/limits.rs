@@ -1,17 +1,20 @@
 //! The limits of a local cluster: the defaults, raised only as far as a workload needs.
 
 use lnquorum_channel::CommitmentFormat;
-use lnquorum_protocol::Limits;
+use lnquorum_protocol::fee_outputs::FeeOutputPlan;
+use lnquorum_protocol::{
+    BUDGET_CHANGE_SAT, Limits, MIN_BUDGETED_SAT, compute_max_output_count, needs_budget,
+};
 use lnquorum_setup::NodeLimits;
 use serde::Serialize;
 
 use crate::load::arrivals::{ARRIVALS_PER_FORWARD, ChannelDistribution};
 use crate::load::{ChannelPlan, plan_held_forwards};
-use crate::workload::{MAX_HTLC_COUNT_PER_DIRECTION, Workload};
+use crate::workload::{MAX_AMOUNT_DEVIATIONS, MAX_HTLC_COUNT_PER_DIRECTION, Traffic, Workload};
 
 /// The limits admit the forwards that start in this time at the highest rate.
 const IN_FLIGHT_TIME_S: f64 = 1.0;
-/// Peers without a record share half of the fee reserve, and the peers of a run have none at first.
+/// Peers without a record share half of each limit, and the peers of a run have none at first.
 const RESERVE_FACTOR: u64 = 3;
 
 /// The limits of the policy rules and of the node.
@@ -33,9 +36,6 @@ impl DeploymentLimits {
             / ARRIVALS_PER_FORWARD as f64;
 
         let forward_count = plan_held_forwards(plans).len() as u64 + in_flight_count as u64;
-        let reserve_sat = RESERVE_FACTOR * forward_count * traffic.compute_mean_amount_sat();
-        limits.policy.fee_reserve_sat = limits.policy.fee_reserve_sat.max(reserve_sat);
-
         let distribution = ChannelDistribution::new(workload.channel_count, traffic.zipf_exponent);
         let held_count = plans
             .iter()
@@ -44,6 +44,11 @@ impl DeploymentLimits {
         let htlc_count =
             held_count.unwrap_or(0) + (distribution.get_share(0) * in_flight_count) as u32;
         let htlc_count = htlc_count.min(MAX_HTLC_COUNT_PER_DIRECTION) as u16;
+        // One peer gets a quarter of a limit, which is half of what all new peers share.
+        let peer_forward_count =
+            u64::from(htlc_count).max(forward_count / u64::from(workload.get_peer_count()));
+        let forward_count = RESERVE_FACTOR * forward_count.max(2 * peer_forward_count);
+        raise_backing(&mut limits.policy, traffic, forward_count);
         limits.policy.allow_anchor_channels =
             htlc_count > CommitmentFormat::ZeroFee.get_max_htlc_count();
         let node = &mut limits.node;
@@ -70,6 +75,32 @@ impl DeploymentLimits {
         changes.extend(list_changed_fields(&self.node)?);
         Ok(changes)
     }
+}
+
+/// Raises the limits of `policy` until they back `forward_count` forwards of `traffic`, without quotas.
+fn raise_backing(policy: &mut Limits, traffic: &Traffic, forward_count: u64) {
+    if !policy.uses_fee_outputs {
+        let reserve_sat = forward_count * traffic.compute_mean_amount_sat();
+        return policy.fee_reserve_sat = policy.fee_reserve_sat.max(reserve_sat);
+    }
+    if !needs_budget(traffic.compute_amount_sat(-MAX_AMOUNT_DEVIATIONS) * 1000) {
+        let total_sat = forward_count * traffic.htlc_sat.min(MIN_BUDGETED_SAT);
+        policy.max_unbudgeted_sat = policy.max_unbudgeted_sat.max(total_sat);
+    }
+    if !needs_budget(traffic.compute_max_amount_sat() * 1000) {
+        return;
+    }
+    let share_sat = traffic.compute_mean_amount_sat() / 2;
+    let min_value_sat = share_sat / compute_max_output_count(share_sat) as u64 + BUDGET_CHANGE_SAT;
+    let output_count = 2 * forward_count * compute_max_output_count(share_sat) as u64;
+    let default_plan = FeeOutputPlan::default().scale_to_total(policy.fee_reserve_sat, &[]);
+    // The share of a large amount is less than half of it.
+    let largest = default_plan.classes.last();
+    let min_value_sat = min_value_sat.min(largest.map_or(0, |class| class.value_sat));
+    let classes = default_plan.classes.iter();
+    let usable = classes.filter(|class| class.value_sat >= min_value_sat);
+    let usable_count: u64 = usable.map(|class| u64::from(class.count)).sum();
+    policy.fee_reserve_sat *= output_count.div_ceil(usable_count.max(1)).max(1);
 }
 
 fn list_changed_fields<T: Default + Serialize>(value: &T) -> Result<toml::Table, toml::ser::Error> {

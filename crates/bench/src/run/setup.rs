@@ -13,6 +13,7 @@ use super::{BenchError, TargetOptions};
 use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::workload::Workload;
 use lnquorum_testkit::clock::Timestamp;
+use lnquorum_testkit::cluster::build_fee_outputs;
 use lnquorum_testkit::ledger::{Behavior, LedgerClient};
 use lnquorum_testkit::peers::{ChannelAction, Command, Payment, PeerSeed, UNKNOWN_PAYMENT_ID};
 
@@ -251,7 +252,8 @@ impl Setup<'_> {
             ),
             script_pubkey: self.cluster.get_script(Account::FeeReserve).clone(),
         };
-        self.ledger.fund(&vec![reserve; output_count]).await?;
+        let outputs = [vec![reserve; output_count], build_fee_outputs(self.cluster)].concat();
+        self.ledger.fund(&outputs).await?;
         Ok(())
     }
 

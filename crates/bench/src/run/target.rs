@@ -132,11 +132,24 @@ impl Target {
             policy: operator.manifest.settings.limits.clone(),
             node: node.limits,
         };
-        if limits.policy.fee_reserve_sat < required_limits.policy.fee_reserve_sat {
-            return Err(BenchError::Unsupported(format!(
-                "the workload needs a cluster with fee_reserve_sat at least {}, got {}",
-                required_limits.policy.fee_reserve_sat, limits.policy.fee_reserve_sat
-            )));
+        let (actual, required) = (&limits.policy, &required_limits.policy);
+        for (name, actual_sat, required_sat) in [
+            (
+                "fee_reserve_sat",
+                actual.fee_reserve_sat,
+                required.fee_reserve_sat,
+            ),
+            (
+                "max_unbudgeted_sat",
+                actual.max_unbudgeted_sat,
+                required.max_unbudgeted_sat,
+            ),
+        ] {
+            if actual_sat < required_sat {
+                return Err(BenchError::Unsupported(format!(
+                    "the workload needs a cluster with {name} at least {required_sat}, got {actual_sat}"
+                )));
+            }
         }
         (limits.policy.check_format(format))
             .map_err(|error| BenchError::Unsupported(error.to_string()))?;

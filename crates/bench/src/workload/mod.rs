@@ -24,7 +24,7 @@ const MAX_UPDATES_PER_S: f64 = 1_000_000.0;
 const MAX_HTLC_SAT: u64 = 10_000_000;
 const MAX_HTLC_SIGMA: f64 = 3.0;
 /// Drawn amounts are capped at this many standard deviations, which one in 30,000 exceeds.
-const MAX_AMOUNT_DEVIATIONS: f64 = 4.0;
+pub const MAX_AMOUNT_DEVIATIONS: f64 = 4.0;
 
 /// Why a workload file cannot be run.
 #[derive(Debug, thiserror::Error)]

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::byzantine;
 use super::network::Envelope;
+use super::rpc::LedgerHost;
 use super::simulation::Simulation;
 
 /// The fraction of commits that replace a voter's stored steps with states.
@@ -21,7 +22,7 @@ impl Simulation {
         let process = self.get_machine(voter).process.clone();
         self.get_machine(voter).replies = ReplySchedule::new(Instant::now().into_std());
         if self.plan.has_followers() {
-            let follower = self.start_follower(&process);
+            let follower = self.start_follower(Some(LedgerHost::Voter(voter)), &process);
             let machine = &mut *self.get_machine(voter);
             machine.host.ledger = std::sync::Arc::new(follower.clone());
             machine.follower = Some(follower);

@@ -13,6 +13,7 @@ mod hostile;
 mod network;
 mod plan;
 mod process;
+mod reference;
 mod rpc;
 mod scenario;
 mod simulation;
@@ -58,6 +59,21 @@ pub enum Property {
     Convergence,
     /// Nothing panics, and every honest script step works.
     Execution,
+    /// A failed call takes no effect, a done one lasts, and the node's reports match the ledger.
+    Answer,
+    /// The parts of a received payment end alike, and an invoice settles once.
+    Atomicity,
+    /// A channel closes only on request, by its peer, or for a deadline.
+    NeedlessClose,
+}
+
+/// What a seed runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suite {
+    /// Attacks and faults on the protocol and on the claims, in a [`Mode`].
+    Protocol,
+    /// A generated workload over the public API, against a reference model.
+    Workload,
 }
 
 /// A property that a run broke.
@@ -131,6 +147,11 @@ pub fn run_seed(seed: u64) -> SeedOutcome {
     run_and_catch_panics(Plan::draw(seed))
 }
 
+/// Runs the generated workload of `seed`.
+pub fn run_workload_seed(seed: u64) -> SeedOutcome {
+    run_and_catch_panics(Plan::draw_workload(seed))
+}
+
 /// Runs `seed` with independent draws only, so that a regression test outlasts changes of the scenarios.
 pub fn run_seed_without_scenarios(seed: u64) -> SeedOutcome {
     run_and_catch_panics(Plan::draw_without_scenarios(seed).0)
@@ -151,15 +172,22 @@ fn run_and_catch_panics(plan: Plan) -> SeedOutcome {
     })
 }
 
-/// Runs `seeds` on `thread_count` threads.
-pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, thread_count: usize) -> SimulationReport {
+/// Runs `suite` for each of `seeds`, on `thread_count` threads.
+pub fn run_seeds(
+    suite: Suite,
+    seeds: impl Iterator<Item = u64> + Send,
+    thread_count: usize,
+) -> SimulationReport {
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(SimulationReport::default()));
     let take_seed = || seeds.lock().next();
     std::thread::scope(|scope| {
         for _ in 0..thread_count.max(1) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let outcome = run_seed(seed);
+                    let outcome = match suite {
+                        Suite::Protocol => run_seed(seed),
+                        Suite::Workload => run_workload_seed(seed),
+                    };
                     report.lock().add_outcome(seed, outcome);
                 }
             });

@@ -11,6 +11,7 @@ use crate::scenario::{Scenario, draw_scenarios};
 
 /// The daily spending limit of an honest node.
 pub(super) const DAILY_LIMIT_SAT: u64 = 700_000;
+const GATEWAY_PROBABILITY: f64 = 0.0;
 
 /// K, N and the witness count. The default deployment is drawn most often.
 const SHAPES: [(u8, u8, u8); 10] = [
@@ -52,6 +53,10 @@ pub(super) struct Plan {
     pub scenarios: Vec<Scenario>,
     /// Replaces the random traffic, faults and closes.
     pub directed_run: Option<DirectedRun>,
+    /// Replaces them with a generated workload, and adds a second watchtower.
+    pub is_workload: bool,
+    /// Whether a workload's node is a user of the gateway.
+    pub has_gateway: bool,
 }
 
 impl Plan {
@@ -69,6 +74,19 @@ impl Plan {
             plan.shape = (k, n, 3 * k - 2 - n);
         }
         plan
+    }
+
+    /// Returns the plan of a generated workload, which has no scenario and no hostile node.
+    pub fn draw_workload(seed: u64) -> Self {
+        let (mut plan, mut rng) = Self::draw_without_scenarios(seed);
+        if plan.mode == Mode::Hostile {
+            plan.mode = Mode::Chaos;
+        }
+        Self {
+            is_workload: true,
+            has_gateway: rng.random_bool(GATEWAY_PROBABILITY),
+            ..plan
+        }
     }
 
     /// Returns a plan for the default deployment without a faulty voter, unless `run` replaces one.
@@ -115,6 +133,8 @@ impl Plan {
             has_rotations: rng.random_bool(0.25),
             scenarios: Vec::new(),
             directed_run: None,
+            is_workload: false,
+            has_gateway: false,
         };
         (plan, rng)
     }

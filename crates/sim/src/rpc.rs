@@ -1,24 +1,58 @@
 //! The links between a process and the ledger, which carry the real JSON-RPC.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
+use lnquorum_protocol::VoterIndex;
 use lnquorum_protocol::spend::Account;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::simulation::Simulation;
 use lnquorum_testkit::ledger::Ledger;
 
 const RPC_DELAY: Duration = Duration::from_millis(1);
+const SLOW_CALL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A host with its own bitcoind, which outlasts the host's processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LedgerHost {
+    Voter(VoterIndex),
+    Node(usize),
+    Watchtower(usize),
+}
+
+/// What is wrong with one bitcoind. An empty `method` selects every call.
+#[derive(Clone)]
+pub(super) enum BitcoindFault {
+    /// It gets no block and no transaction, and serves this copy of the ledger.
+    Lagging(Ledger),
+    Slow {
+        method: &'static str,
+        delay: Duration,
+    },
+    Failing {
+        method: &'static str,
+        probability: f64,
+        /// Whether the call runs and its response is lost. Otherwise it gets an error.
+        takes_effect: bool,
+    },
+}
+
+pub(super) type BitcoindFaults = Arc<Mutex<BTreeMap<LedgerHost, BitcoindFault>>>;
 
 struct LedgerLink {
     ledger: Ledger,
+    host: Option<LedgerHost>,
+    faults: BitcoindFaults,
     process: CancellationToken,
     /// The probability that a request is lost, and again that its response is.
     loss_probability: Arc<Mutex<f64>>,
@@ -26,29 +60,32 @@ struct LedgerLink {
 }
 
 impl Simulation {
-    /// Returns a client whose calls never end once `process` is cancelled.
-    pub fn connect_ledger(&self, process: &CancellationToken) -> RpcClient {
-        self.connect_with_loss(process, self.rpc_loss_probability.clone())
-    }
-
     /// Returns a client that loses no call, for the peers.
     pub fn connect_ledger_reliably(&self) -> RpcClient {
-        self.connect_with_loss(&self.stopped, Arc::default())
+        self.connect_with_loss(None, &self.stopped, Arc::default())
     }
 
-    /// Starts the ledger view of a process.
-    pub fn start_follower(&self, process: &CancellationToken) -> Follower {
+    /// Starts the ledger view of a process on `host`. Its calls never end once `process` is cancelled.
+    pub fn start_follower(
+        &self,
+        host: Option<LedgerHost>,
+        process: &CancellationToken,
+    ) -> Follower {
+        let rpc = self.connect_with_loss(host, process, self.rpc_loss_probability.clone());
         let config = FollowerConfig::for_accounts(&self.keys.cluster, &Account::ALL);
-        Follower::start(self.connect_ledger(process), config)
+        Follower::start(rpc, config)
     }
 
     fn connect_with_loss(
         &self,
+        host: Option<LedgerHost>,
         process: &CancellationToken,
         loss_probability: Arc<Mutex<f64>>,
     ) -> RpcClient {
         RpcClient::with_transport(Arc::new(LedgerLink {
             ledger: self.ledger.clone(),
+            host,
+            faults: self.bitcoind_faults.clone(),
             process: process.clone(),
             loss_probability,
             rng: Mutex::new(StdRng::from_rng(&mut *self.get_rng())),
@@ -66,6 +103,48 @@ impl LedgerLink {
         }
         Ok(())
     }
+
+    async fn serve_request(&self, request: &[u8]) -> Result<Vec<u8>, RpcError> {
+        let fault = (self.host).and_then(|host| self.faults.lock().get(&host).cloned());
+        let is_selected = |method: &str| {
+            method.is_empty() || String::from_utf8_lossy(request).contains(&format!("\"{method}\""))
+        };
+        let mut ledger = &self.ledger;
+        match &fault {
+            Some(BitcoindFault::Lagging(copy)) => ledger = copy,
+            Some(BitcoindFault::Slow { method, delay }) if is_selected(method) => {
+                // The repair of the fault ends the delay.
+                let deadline = Instant::now() + *delay;
+                while Instant::now() < deadline && !self.faults.lock().is_empty() {
+                    tokio::time::sleep(SLOW_CALL_INTERVAL.min(*delay)).await;
+                }
+                self.transmit().await?;
+            }
+            Some(BitcoindFault::Failing {
+                method,
+                probability,
+                takes_effect,
+            }) if is_selected(method) && self.rng.lock().random_bool(*probability) => {
+                if !takes_effect {
+                    return Ok(build_error_response(request));
+                }
+                ledger.serve_request(request).await.ok();
+                return Err(RpcError::Unreachable("the connection was reset".into()));
+            }
+            _ => {}
+        }
+        Ok((ledger.serve_request(request).await).expect("RpcClient sends valid JSON"))
+    }
+}
+
+/// Answers each call of `request` with an internal error.
+fn build_error_response(request: &[u8]) -> Vec<u8> {
+    let build_error = |call: &Value| json!({"id": call["id"], "result": null, "error": {"code": -32603, "message": "injected"}});
+    let response = match serde_json::from_slice(request).expect("RpcClient sends valid JSON") {
+        Value::Array(calls) => calls.iter().map(build_error).collect(),
+        call => build_error(&call),
+    };
+    response.to_string().into_bytes()
 }
 
 impl RpcTransport for LedgerLink {
@@ -73,9 +152,9 @@ impl RpcTransport for LedgerLink {
         Box::pin(async move {
             tokio::time::sleep(RPC_DELAY).await;
             self.transmit().await?;
-            let response = self.ledger.serve_request(&request).await;
+            let response = self.serve_request(&request).await;
             self.transmit().await?;
-            Ok(response.expect("RpcClient sends valid JSON"))
+            response
         })
     }
 }

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
 use futures::FutureExt;
+use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::Follower;
-use lnquorum_protocol::{Limits, Request, Response, Slot, VoterIndex, Writes};
+use lnquorum_protocol::{Cluster, Limits, Request, Response, Slot, VoterIndex, Writes};
 use lnquorum_voter::ReplySchedule;
 use parking_lot::Mutex;
 use rand::distr::uniform::{SampleRange, SampleUniform};
@@ -26,10 +27,11 @@ use super::checker::{Checker, Funds};
 use super::commit::QueuedReply;
 use super::network::{Delivery, LinkFaults};
 use super::plan::{Mode, Plan};
+use super::rpc::BitcoindFaults;
 use super::scenario::Scenario;
 use super::{Property, SeedOutcome, Violation};
 use lnquorum_testkit::ledger::Ledger;
-use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk, VoterHost};
+use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk, ScriptError, VoterHost};
 
 /// One voter's process, disk and links.
 pub(super) struct Machine {
@@ -68,7 +70,10 @@ pub(super) struct Simulation {
     pub plan: Plan,
     /// Those of the set-up. A rotation replaces the voters': see [`Self::get_roster_keys`].
     pub keys: ClusterKeys,
+    /// The first is that of `keys`.
+    pub watchtower_keys: Vec<IdentityKey>,
     pub ledger: Ledger,
+    pub bitcoind_faults: BitcoindFaults,
     /// The probability that a message between the ledger and one of our processes is lost.
     pub rpc_loss_probability: Arc<Mutex<f64>>,
     pub checker: RefCell<Checker>,
@@ -99,7 +104,17 @@ pub(super) struct Simulation {
 impl Simulation {
     pub fn start(plan: Plan) -> Result<Rc<Self>, Violation> {
         tracing::debug!("{plan:?}");
-        let keys = ClusterKeys::generate(plan.shape, plan.build_limits(), plan.seed)?;
+        let mut keys = ClusterKeys::generate(plan.shape, plan.build_limits(), plan.seed)?;
+        let mut watchtower_keys = vec![keys.watchtower.clone()];
+        if plan.is_workload {
+            let key = IdentityKey::generate(&mut StdRng::seed_from_u64(
+                plan.seed.rotate_left(32) ^ 1 << 63,
+            ));
+            let mut manifest = keys.cluster.manifest().clone();
+            (manifest.settings.watchtower_keys).push(key.public_identity());
+            keys.cluster = Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?);
+            watchtower_keys.push(key);
+        }
         let ledger = Ledger::new_deterministic();
         ledger.set_policy(plan.mempool_policy);
         let create_machine = |voter| {
@@ -132,6 +147,8 @@ impl Simulation {
             mask_sources: RefCell::default(),
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),
+            bitcoind_faults: Arc::default(),
+            watchtower_keys,
             trace: RefCell::default(),
             event_counts: RefCell::default(),
             violation: RefCell::default(),

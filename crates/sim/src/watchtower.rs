@@ -10,6 +10,7 @@ use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::{CloseAuthority, Slot};
 
 use super::process::Process;
+use super::rpc::LedgerHost;
 use super::simulation::Simulation;
 use super::{Property, Violation};
 use lnquorum_testkit::ledger::verify_scripts;
@@ -19,13 +20,14 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Simulation {
-    /// Starts a watchtower with no prior knowledge.
-    pub async fn start_watchtower(self: &Rc<Self>) -> Result<Process<()>, Violation> {
+    /// Starts watchtower `index` with no prior knowledge.
+    pub async fn start_watchtower(self: &Rc<Self>, index: usize) -> Result<Process<()>, Violation> {
         let (token, ledger) = (self.stopped.child_token(), Arc::new(self.ledger.clone()));
-        let client = (self.start_client(&self.keys.watchtower, None, ledger, &token)).await?;
+        let client =
+            (self.start_client(&self.watchtower_keys[index], None, ledger, &token)).await?;
         let watch = run_watchtower(
             client.clone(),
-            self.start_follower(&token),
+            self.start_follower(Some(LedgerHost::Watchtower(index)), &token),
             POLL_INTERVAL,
             None,
         );

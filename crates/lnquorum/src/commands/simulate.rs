@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::ensure;
-use lnquorum_sim::run_seeds;
+use lnquorum_sim::{Suite, run_seeds};
 
 /// Runs the voter and client state machines under seeded faults and attacks, and checks the promises.
 #[derive(clap::Args)]
@@ -18,6 +18,9 @@ pub struct Args {
     /// The number of seeds that run at a time. The default is the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Runs generated workloads over the public API, instead of attacks on the protocol.
+    #[arg(long)]
+    workloads: bool,
     /// Prints the report as JSON.
     #[arg(long)]
     json: bool,
@@ -29,7 +32,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .map_or_else(std::thread::available_parallelism, Ok)?;
     let started_at = Instant::now();
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seed_count);
-    let report = run_seeds(seeds, thread_count.get());
+    let suite = match args.workloads {
+        true => Suite::Workload,
+        false => Suite::Protocol,
+    };
+    let report = run_seeds(suite, seeds, thread_count.get());
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {

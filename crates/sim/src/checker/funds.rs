@@ -164,13 +164,7 @@ impl Funds {
         })
     }
 
-    /// Requires that there is no [shortfall](Self::find_shortfall), and that each fee is bounded.
-    pub fn check_balance(
-        &self,
-        income_sat: i64,
-        own_channels: &[OutPoint],
-        urgent_heights: &UrgentHeights,
-    ) -> Result<(), Violation> {
+    pub fn log_confirmed_transactions(&self) {
         for report in self.list_confirmed_transactions() {
             let Transaction { input, output, .. } = &report.transaction;
             tracing::debug!(
@@ -182,6 +176,16 @@ impl Funds {
                 "confirmed"
             );
         }
+    }
+
+    /// Requires that there is no [shortfall](Self::find_shortfall), and that each fee is bounded.
+    pub fn check_balance(
+        &self,
+        income_sat: i64,
+        own_channels: &[OutPoint],
+        urgent_heights: &UrgentHeights,
+    ) -> Result<(), Violation> {
+        self.log_confirmed_transactions();
         if let Some(shortfall) = self.find_shortfall(income_sat, own_channels) {
             return Err(Property::Balance.build_violation(shortfall));
         }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use lnquorum_crypto::{Digest, Point};
 use lnquorum_protocol::{
     CommitmentId, LocalCommitment, Operation, PromiseRecord, RecordKey, Request, Response,
-    SignedStep, Slot, SlotState, StepHeader, StepPromise, StepVote, StoredRecord, Transition,
-    Update, VoterIndex,
+    Settings, SignedStep, Slot, SlotState, StepHeader, StepPromise, StepVote, StoredRecord,
+    Transition, Update, VoterIndex,
 };
 
 pub(super) use self::balance::BalanceChecker;
@@ -27,6 +27,8 @@ use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk};
 
 pub(super) struct Checker {
     pub keys: ClusterKeys,
+    /// The manifest's settings, and those of each amendment that has been approved.
+    pub settings_versions: Vec<Settings>,
     byzantine_voters: Vec<Arc<Colluder>>,
     /// Whether the byzantine voters' votes exist for every step, without crossing the wire.
     are_byzantine_voters_colluding: bool,
@@ -71,6 +73,7 @@ impl Checker {
             .map(|&voter| keys.create_colluder(voter).map(Arc::new));
         Ok(Self {
             keys: keys.clone(),
+            settings_versions: vec![keys.cluster.manifest().settings.clone()],
             byzantine_voters: byzantine_voters.collect::<Result<_, _>>()?,
             are_byzantine_voters_colluding: plan.mode == Mode::Hostile,
             unreliable_voters: Vec::new(),
@@ -344,7 +347,7 @@ impl Checker {
             .map(|(parent, state)| (&**state, parent.state));
         let transition = Transition::compute(
             cluster,
-            &cluster.manifest().settings,
+            &self.settings_versions[header.settings_version as usize],
             slot,
             parent,
             operations,

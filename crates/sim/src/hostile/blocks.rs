@@ -124,7 +124,7 @@ impl Adversary {
             self.restart_voters(0)?;
         }
         if self.watchtower.is_none() {
-            self.watchtower = Some(simulation.start_watchtower().await?);
+            self.watchtower = Some(simulation.start_watchtower(0).await?);
         }
         sleep(IDLE_INTERVAL).await;
         for _ in (1..MAX_INTERVAL_COUNT).take_while(|_| simulation.is_resolver_busy.take()) {

@@ -53,7 +53,7 @@ impl Adversary {
                 &mut node,
                 peer_coins.remove(0),
             )?);
-            watchtower = Some(simulation.start_watchtower().await?);
+            watchtower = Some(simulation.start_watchtower(0).await?);
             simulation.sleep_between(0..=6_000).await;
             // A reservation needs all devices, and `HostileLinks` gets no response during a sync.
             let is_syncing = |voter| simulation.get_machine(voter).syncing_writes.is_some();

@@ -17,6 +17,7 @@ mod peers;
 mod recovery;
 mod rotation;
 mod traffic;
+mod workload;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -65,6 +66,9 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
         account: RefCell::new(account),
     });
     system.nodes.restart_watchtower().await?;
+    if simulation.plan.is_workload {
+        return workload::run(system).await;
+    }
     system.open_channels().await?;
     if let Some(run) = simulation.plan.directed_run {
         return system.execute_directed_run(run).await;

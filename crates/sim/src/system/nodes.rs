@@ -1,6 +1,6 @@
 //! The node's two hosts, the watchtower, and the peers' connections to them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
-use lnquorum_crypto::{Point, VoterSet};
+use lnquorum_crypto::{IdentityKey, Point, VoterSet};
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_node::{
     Accounting, FeePolicies, Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore,
@@ -25,9 +25,12 @@ use tokio_util::sync::CancellationToken;
 use super::peers::PEER_COUNT;
 use crate::Violation;
 use crate::process::Process;
+use crate::rpc::LedgerHost;
 use crate::simulation::Simulation;
 
 const HOST_COUNT: usize = 2;
+/// That of a workload. Other runs have one.
+pub(super) const WATCHTOWER_COUNT: usize = 2;
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,7 +40,11 @@ pub(super) struct Nodes {
     hosts: [RefCell<Host>; HOST_COUNT],
     /// The host that each peer dials, and a token that resets its connections.
     routes: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
-    watchtower: RefCell<Option<Process<()>>>,
+    watchtowers: [RefCell<Option<Process<()>>>; WATCHTOWER_COUNT],
+    /// The node's key at the voters, which an amendment can replace.
+    identity: RefCell<IdentityKey>,
+    /// The highest tip at which a node has started.
+    start_height: Cell<u32>,
     /// The last step of each slot that a node was seen to take as done.
     done_sequences: RefCell<BTreeMap<Slot, u64>>,
 }
@@ -64,7 +71,9 @@ impl Nodes {
             simulation: simulation.clone(),
             hosts: Default::default(),
             routes: RefCell::default(),
-            watchtower: RefCell::default(),
+            watchtowers: Default::default(),
+            identity: RefCell::new(simulation.keys.node.clone()),
+            start_height: Cell::default(),
             done_sequences: RefCell::default(),
         });
         nodes.start_node(0).await?;
@@ -102,10 +111,11 @@ impl Nodes {
             log: self.hosts[host].borrow().log.clone(),
             is_written_first: simulation.draw_bool(0.5),
         });
-        let follower = simulation.start_follower(&token);
+        let follower = simulation.start_follower(Some(LedgerHost::Node(host)), &token);
+        let identity = self.identity.borrow().clone();
+        self.start_height.set(simulation.ledger.get_height());
         let ledger = Arc::new(follower.clone());
-        let client =
-            (simulation.start_client(&simulation.keys.node, Some(log), ledger, &token)).await?;
+        let client = (simulation.start_client(&identity, Some(log), ledger, &token)).await?;
         let store = self.hosts[host].borrow().payment_store.clone();
         let handle = NodeHandle::start(NodeParts {
             client: client.clone(),
@@ -117,6 +127,12 @@ impl Nodes {
             payment_history: PaymentHistory::load(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),
         });
+        if simulation.plan.is_workload {
+            let handle = handle.clone();
+            simulation.spawn(&token, async move {
+                (handle.record_block_history().await).expect("the node wrote this store");
+            });
+        }
         self.hosts[host].borrow_mut().process = Some(Process {
             handle,
             client,
@@ -138,8 +154,25 @@ impl Nodes {
             host.log_backup = log.take_snapshot();
         }
         host.log = Arc::new(log);
-        let records = (host.payment_store.take_snapshot()).expect("a store in memory cannot fail");
-        host.payment_store = Arc::new(PaymentStore::from_records(records));
+        let store = host.payment_store.copy_from_memory();
+        host.payment_store = Arc::new(store.expect("the store is in memory"));
+    }
+
+    /// Stops the node on `host`, and empties its disk.
+    pub fn wipe_host(&self, host: usize) {
+        self.hosts[host].take();
+    }
+
+    /// Starts a node with `identity` on a clean host, as the runbook says for a compromised node.
+    pub async fn replace_identity(&self, identity: IdentityKey) -> Result<(), Violation> {
+        self.identity.replace(identity);
+        (0..HOST_COUNT).for_each(|host| self.wipe_host(host));
+        self.start_node(self.get_host(0)).await
+    }
+
+    /// Returns a height at or above the tip at which the history of each host began.
+    pub fn get_history_height(&self) -> u32 {
+        self.start_height.get()
     }
 
     pub fn crash_all_nodes(&self) {
@@ -160,8 +193,8 @@ impl Nodes {
             self.hosts[host].borrow().log.clone(),
             Arc::new(simulation.ledger.clone()),
         );
-        let client =
-            (simulation.start_client(&simulation.keys.node, Some(log), ledger, &token)).await?;
+        let identity = self.identity.borrow().clone();
+        let client = (simulation.start_client(&identity, Some(log), ledger, &token)).await?;
         let _process_guard = token.drop_guard();
         let result = client.drain(replaced, DRAIN_TIMEOUT).await;
         Ok(result
@@ -169,16 +202,31 @@ impl Nodes {
             .ok())
     }
 
-    /// Starts the watchtower, or crashes it and starts it again.
+    /// Starts each watchtower, or crashes it and starts it again.
     pub async fn restart_watchtower(&self) -> Result<(), Violation> {
-        self.stop_watchtower();
-        let process = self.simulation.start_watchtower().await?;
-        self.watchtower.replace(Some(process));
+        for index in 0..self.simulation.watchtower_keys.len() {
+            self.restart_one_watchtower(index).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn restart_one_watchtower(&self, index: usize) -> Result<(), Violation> {
+        self.stop_one_watchtower(index);
+        let process = self.simulation.start_watchtower(index).await?;
+        self.watchtowers[index].replace(Some(process));
         Ok(())
     }
 
     pub fn stop_watchtower(&self) {
-        self.watchtower.take();
+        (0..WATCHTOWER_COUNT).for_each(|index| self.stop_one_watchtower(index));
+    }
+
+    pub fn stop_one_watchtower(&self, index: usize) {
+        self.watchtowers[index].take();
+    }
+
+    pub fn has_watchtower(&self) -> bool {
+        (self.watchtowers.iter()).any(|process| process.borrow().is_some())
     }
 
     /// Makes `peer_index` drop its connection and dial `host` from now on.
@@ -223,22 +271,28 @@ impl Nodes {
         peer_index: u32,
         request: Request,
     ) -> Result<T, ControlError> {
-        let unavailable = |reason: &str| ControlError::Unavailable(reason.into());
-        let process = (self.hosts[self.get_host(peer_index)]
+        let answer = self.send_request(peer_index, request).await;
+        let answer = answer.ok_or_else(|| ControlError::Unavailable("no answer".into()))??;
+        Ok(serde_json::from_value(answer).expect("the answer has the documented type"))
+    }
+
+    /// Like [`Self::call`]. Returns `None` if the node is down, crashes or stays silent.
+    pub async fn send_request(
+        &self,
+        peer_index: u32,
+        request: Request,
+    ) -> Option<Result<serde_json::Value, ControlError>> {
+        let (handle, token) = (self.hosts[self.get_host(peer_index)]
             .borrow()
             .process
             .as_ref())
-        .map(|process| (process.handle.clone(), process.token.clone()));
-        let (handle, token) = process.ok_or_else(|| unavailable("the node is down"))?;
+        .map(|process| (process.handle.clone(), process.token.clone()))?;
         // As on the control socket, a request runs to its end even if the operator leaves.
         let task = tokio::spawn(
             token.run_until_cancelled_owned(async move { handle.handle_request(request).await }),
         );
-        let joined =
-            (timeout(CONTROL_TIMEOUT, task).await).map_err(|_| unavailable("no answer"))?;
-        let answer = joined.expect("a control request does not panic");
-        let answer = answer.ok_or_else(|| unavailable("the node crashed"))??;
-        Ok(serde_json::from_value(answer).expect("the answer has the documented type"))
+        let joined = timeout(CONTROL_TIMEOUT, task).await.ok()?;
+        joined.expect("a control request does not panic")
     }
 
     pub fn list_clients(&self) -> Vec<Client> {

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 
+use bitcoin::hex::DisplayHex;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
-use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::wire::{ChannelId, Message};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +38,8 @@ pub(super) struct Observations {
     pub htlcs: BTreeMap<(u64, Side), HtlcChange>,
     /// Every transaction of a peer that the ledger accepted.
     pub transactions: Vec<(Txid, TransactionKind)>,
+    /// The events that a workload has not yet given to its model.
+    pub unread_events: Vec<(ChannelId, ChannelEvent)>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +55,7 @@ impl PeerDriver {
         let options = PeerOptions {
             uses_shachain: simulation.draw_bool(0.3),
             defers_funding: true,
+            reports_messages: simulation.plan.is_workload,
             formats: [(); 2].map(|()| simulation.draw_format()),
             ..PeerOptions::new(simulation.plan.seed)
         };
@@ -145,7 +149,14 @@ impl PeerDriver {
         }: Event,
     ) {
         let observed = &mut *self.observed.borrow_mut();
-        if !matches!(
+        if let EventKind::Channel {
+            channel_id,
+            event: ChannelEvent::MessageExchanged { sender, message },
+        } = &kind
+        {
+            let sender = sender.select("the peer", "the node");
+            tracing::debug!(%channel_id, "{sender} sends {}", describe_message(message));
+        } else if !matches!(
             &kind,
             EventKind::Channel {
                 event: ChannelEvent::Snapshot(_) | ChannelEvent::ClaimsFinished { .. },
@@ -161,6 +172,9 @@ impl PeerDriver {
             }
             EventKind::Connected | EventKind::Disconnected => return,
         };
+        if simulation.plan.is_workload && !matches!(event, ChannelEvent::Snapshot(_)) {
+            observed.unread_events.push((channel_id, event.clone()));
+        }
         match event {
             ChannelEvent::Funded {
                 request_id,
@@ -220,4 +234,20 @@ impl PeerDriver {
             _ => {}
         }
     }
+}
+
+fn describe_message(message: &Message) -> String {
+    let detail = match message {
+        Message::UpdateAddHtlc(add) => {
+            let hash = add.payment_hash[..4].as_hex();
+            format!(
+                "{} of {hash}, {} msat, expiry {}",
+                add.id, add.amount_msat, add.cltv_expiry
+            )
+        }
+        Message::UpdateFulfillHtlc(fulfill) => fulfill.id.to_string(),
+        Message::UpdateFailHtlc(fail) => format!("{} {:.4}", fail.id, fail.reason.as_hex()),
+        _ => String::new(),
+    };
+    format!("{} {detail}", message.get_name())
 }

@@ -201,7 +201,7 @@ impl System {
         process: &Process<()>,
         run: &RecoveryRun,
     ) -> Result<Recovery, AdminError> {
-        let follower = self.simulation.start_follower(&process.token);
+        let follower = self.simulation.start_follower(None, &process.token);
         Recovery::connect(process.client.clone(), follower, run.key.public_identity()).await
     }
 

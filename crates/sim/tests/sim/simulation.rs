@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_sim::{Mode, get_mode, run_seed, run_seed_without_scenarios, run_seeds};
+use lnquorum_sim::{Mode, Suite, get_mode, run_seed, run_seed_without_scenarios, run_seeds};
 use lnquorum_testkit::mutation::EXPECTED_VIOLATION_VARIABLE;
 use parking_lot::Mutex;
 
@@ -73,7 +73,7 @@ fn quick_seeds_keep_every_promise() {
         "refusals/forward_once",
     ];
     for seeds in [0..150, 150..200, 200..300, 300..450] {
-        let report = run_seeds(seeds, count_threads());
+        let report = run_seeds(Suite::Protocol, seeds, count_threads());
         assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
         missing_events.retain(|event| report.event_counts.get(*event) <= Some(&0));
         if missing_events.is_empty() {

@@ -1,0 +1,152 @@
+//! Which channels exist, and which have a reason to close.
+
+use bitcoin::OutPoint;
+
+use super::{Answer, Chain, ChannelKey, Direction, Model, Purpose, Subject, format_key};
+use crate::{Property, Violation};
+
+/// The node closes 17 blocks before an incoming HTLC expires, and fails it a few blocks earlier.
+const INCOMING_DEADLINE_BLOCKS: u32 = 22;
+
+pub(super) struct Channel {
+    pub funding_outpoint: OutPoint,
+    /// Whether the peer or a deadline has given it a reason to close.
+    has_close_reason: bool,
+    /// Whether the peer has broadcast a commitment that it had revoked.
+    pub is_breached: bool,
+    /// The last height at which the node and the peer could not update it.
+    unreachable_height: Option<u32>,
+}
+
+impl Model {
+    pub fn add_channel(&mut self, key: ChannelKey, funding_outpoint: OutPoint) {
+        self.channels.entry(key).or_insert(Channel {
+            funding_outpoint,
+            has_close_reason: false,
+            is_breached: false,
+            unreachable_height: None,
+        });
+    }
+
+    /// Records the push of the channel with `funding_sat`, which is positive if we receive it.
+    pub fn add_push(&mut self, funding_sat: u64, push_sat: i64) {
+        self.pushes_sat.insert(funding_sat, push_sat);
+    }
+
+    /// Records that the peer closes the channel, or that a documented limit lets it close.
+    pub fn allow_close(&mut self, key: ChannelKey) {
+        (self.channels.entry(key)).and_modify(|channel| channel.has_close_reason = true);
+    }
+
+    pub fn record_breach(&mut self, key: ChannelKey) {
+        (self.channels.entry(key)).and_modify(|channel| channel.is_breached = true);
+    }
+
+    /// Tells whether a call that has not failed, the peer or a deadline may close the channel.
+    pub fn may_close(&self, key: ChannelKey) -> bool {
+        let subject = Subject::Close(key);
+        self.channels[&key].has_close_reason
+            || (self.list_calls(&subject)).any(|call| !matches!(call.answer, Answer::Failed(_)))
+    }
+
+    /// Records the block at `height`, during which the `unreachable` channels take no update.
+    pub fn record_block(&mut self, height: u32, unreachable: &[ChannelKey]) {
+        for key in unreachable {
+            (self.channels.entry(*key))
+                .and_modify(|channel| channel.unreachable_height = Some(height));
+        }
+        let was_unreachable = |key: &ChannelKey, expiry: u32| {
+            let last_height = self
+                .channels
+                .get(key)
+                .and_then(|channel| channel.unreachable_height);
+            last_height.is_some_and(|last| last + INCOMING_DEADLINE_BLOCKS + 2 >= expiry)
+        };
+        let mut due = Vec::new();
+        for htlc in self.htlcs.iter().filter(|htlc| !htlc.is_ended) {
+            let expiry = htlc.terms.expiry;
+            match htlc.direction {
+                Direction::Outgoing if height >= expiry => due.push(htlc.channel),
+                Direction::Incoming
+                    if height + INCOMING_DEADLINE_BLOCKS >= expiry
+                        && was_unreachable(&htlc.channel, expiry) =>
+                {
+                    due.push(htlc.channel)
+                }
+                _ => {}
+            }
+            // A watchtower takes a route that the node has not cancelled for an offered HTLC.
+            if let Some(&Purpose::Forward {
+                outgoing, expiry, ..
+            }) = self.purposes.get(&htlc.terms.hash)
+                && height >= expiry
+                && was_unreachable(&outgoing, expiry)
+            {
+                due.push(outgoing);
+            }
+        }
+        due.into_iter().for_each(|key| self.allow_close(key));
+    }
+
+    /// Requires a reason for each close. `is_spent` tells whether the mempool or a block has one.
+    pub fn check_closes(&self, is_spent: impl Fn(OutPoint) -> bool) -> Result<(), Violation> {
+        for (key, channel) in &self.channels {
+            Property::NeedlessClose.require(
+                !is_spent(channel.funding_outpoint) || self.may_close(*key),
+                format_args!("channel {} closed without a reason", format_key(key)),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns a close or an opening that was answered as done, and that `chain` lacks.
+    pub fn find_unconfirmed_call(&self, chain: &Chain) -> Option<String> {
+        let done = self.calls.iter().filter(|call| call.answer == Answer::Done);
+        done.into_iter().find_map(|call| match call.subject {
+            Subject::Close(key) => {
+                let outpoint = self.channels[&key].funding_outpoint;
+                (chain.get_output(outpoint).is_some() && chain.find_spend(outpoint).is_none()).then(
+                    || {
+                        format!(
+                            "the close of channel {} was done, and does not confirm",
+                            format_key(&key)
+                        )
+                    },
+                )
+            }
+            Subject::Opening { funding_sat } => {
+                (count_outputs(chain, funding_sat) == 0).then(|| {
+                    format!("the opening of {funding_sat} sat was done, and does not confirm")
+                })
+            }
+            _ => None,
+        })
+    }
+
+    pub(super) fn sum_pushes_sat(&self, chain: &Chain) -> i64 {
+        (self.channels.values())
+            .filter_map(|channel| chain.get_output(channel.funding_outpoint))
+            // A commitment rounds our balance down to whole sat.
+            .map(|output| self.pushes_sat.get(&output.value.to_sat()).unwrap_or(&0) - 1)
+            .sum()
+    }
+}
+
+/// Counts the outputs of `value_sat`, without those that only pass on another one.
+pub(super) fn count_outputs(chain: &Chain, value_sat: u64) -> usize {
+    let has_value = |output: &bitcoin::TxOut| output.value.to_sat() == value_sat;
+    let is_passed_on = |txid| {
+        let mut inputs = chain
+            .get_transaction(txid)
+            .into_iter()
+            .flat_map(|transaction| &transaction.input);
+        inputs.any(|input| {
+            chain
+                .get_output(input.previous_output)
+                .is_some_and(has_value)
+        })
+    };
+    (chain.list_outputs())
+        .filter(|(outpoint, output, _)| has_value(output) && !is_passed_on(outpoint.txid))
+        .count()
+}

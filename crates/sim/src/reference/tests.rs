@@ -1,0 +1,157 @@
+//! Each rule of the model accepts a right history, and refuses a wrong one.
+
+use bitcoin::hashes::{Hash, sha256};
+use bitcoin::{Amount, OutPoint, Transaction, TxIn, TxOut, Witness, absolute, transaction};
+
+use super::*;
+
+const PREIMAGE: [u8; 32] = [7; 32];
+const CHANNELS: [ChannelKey; 2] = [[1; 32], [2; 32]];
+const PART_MSAT: u64 = 100_000_000;
+
+fn get_hash() -> PaymentHash {
+    sha256::Hash::hash(&PREIMAGE).to_byte_array()
+}
+
+fn get_funding_outpoint(index: usize) -> OutPoint {
+    OutPoint::new(bitcoin::Txid::all_zeros(), index as u32)
+}
+
+/// Returns a model with one HTLC of `PART_MSAT` on each channel.
+fn build_model(purpose: Purpose, directions: [Direction; 2]) -> Model {
+    let mut model = Model::default();
+    model.add_purpose(get_hash(), purpose);
+    for (index, direction) in directions.into_iter().enumerate() {
+        let terms = HtlcTerms {
+            id: 0,
+            hash: get_hash(),
+            amount_msat: PART_MSAT,
+            expiry: 500,
+        };
+        model.add_channel(CHANNELS[index], get_funding_outpoint(index));
+        model.add_htlc(CHANNELS[index], direction, terms).unwrap();
+    }
+    model
+}
+
+/// Closes channel 1 with its HTLC, and spends that with `witness_element`.
+fn build_chain(witness_element: [u8; 32]) -> Chain {
+    let build_spend = |previous_output| Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn {
+            previous_output,
+            witness: Witness::from_slice(&[witness_element; 4]),
+            ..TxIn::default()
+        }],
+        output: vec![TxOut {
+            value: Amount::from_sat(PART_MSAT / 1000),
+            ..TxOut::NULL
+        }],
+    };
+    let commitment = build_spend(get_funding_outpoint(1));
+    let claim = build_spend(OutPoint::new(commitment.compute_txid(), 0));
+    Chain::from_iter([(commitment, 1), (claim, 2)])
+}
+
+fn find_broken_property(model: &Model, chain: &Chain) -> Option<Property> {
+    let result = model.check_outcomes(chain, 0);
+    result.err().map(|violation| violation.property)
+}
+
+#[test]
+fn invoice_needs_all_parts_once_one_is_fulfilled() {
+    let amount_msat = 2 * PART_MSAT;
+    let mut model = build_model(Purpose::Invoice { amount_msat }, [Direction::Incoming; 2]);
+    (model.remove_htlc(CHANNELS[0], Direction::Incoming, 0, false)).unwrap();
+    assert_eq!(find_broken_property(&model, &build_chain(PREIMAGE)), None);
+    assert_eq!(
+        find_broken_property(&model, &build_chain([0; 32])),
+        Some(Property::Atomicity)
+    );
+}
+
+#[test]
+fn paid_forward_needs_its_incoming_htlc() {
+    let purpose = Purpose::Forward {
+        outgoing: CHANNELS[1],
+        amount_msat: PART_MSAT,
+        expiry: 500,
+    };
+    let mut model = build_model(purpose, [Direction::Incoming, Direction::Outgoing]);
+    (model.remove_htlc(CHANNELS[0], Direction::Incoming, 0, true)).unwrap();
+    assert_eq!(find_broken_property(&model, &build_chain([0; 32])), None);
+    assert_eq!(
+        find_broken_property(&model, &build_chain(PREIMAGE)),
+        Some(Property::Balance)
+    );
+}
+
+#[test]
+fn failed_payment_pays_nothing() {
+    let purpose = Purpose::Payment {
+        amount_msat: 2 * PART_MSAT,
+        is_approved: true,
+    };
+    let mut model = build_model(purpose, [Direction::Outgoing; 2]);
+    let call = model.start_call(Subject::Payment(get_hash()));
+    assert_eq!(find_broken_property(&model, &build_chain(PREIMAGE)), None);
+    model.end_call(call, Answer::Failed("3 parts were failed".into()));
+    assert_eq!(find_broken_property(&model, &build_chain([0; 32])), None);
+    assert_eq!(
+        find_broken_property(&model, &build_chain(PREIMAGE)),
+        Some(Property::Answer)
+    );
+}
+
+#[test]
+fn close_needs_a_request_or_a_deadline() {
+    let mut model = build_model(
+        Purpose::Invoice { amount_msat: 1 },
+        [Direction::Incoming; 2],
+    );
+    let call = model.start_call(Subject::Close(CHANNELS[0]));
+    assert!(model.may_close(CHANNELS[0]));
+    model.end_call(call, Answer::Failed("refused".into()));
+    model.record_block(490, &[CHANNELS[1]]);
+    let check_close =
+        |index| model.check_closes(|outpoint| outpoint == get_funding_outpoint(index));
+    assert_eq!(
+        check_close(0).unwrap_err().property,
+        Property::NeedlessClose
+    );
+    assert_eq!(check_close(1), Ok(()));
+}
+
+#[test]
+fn history_lists_a_settlement_once() {
+    let mut model = build_model(
+        Purpose::Invoice { amount_msat: 1 },
+        [Direction::Incoming; 2],
+    );
+    (model.remove_htlc(CHANNELS[0], Direction::Incoming, 0, false)).unwrap();
+    let find_error = |entry_count, balance_msat| {
+        let entries = Vec::from_iter((0..entry_count).map(|_| Entry {
+            subject: EntrySubject::Channel(CHANNELS[0]),
+            amount_msat: PART_MSAT as i64,
+            fee_msat: 0,
+            hash: Some(get_hash()),
+            txid: None,
+            is_withdrawal: false,
+        }));
+        let expected = ExpectedBalances {
+            height: 0,
+            wallet_script: Default::default(),
+            reserve_scripts: Vec::new(),
+            channels_msat: [(CHANNELS[0], balance_msat)].into(),
+        };
+        model.find_history_error(&Chain::default(), &entries, &expected)
+    };
+    assert_eq!(find_error(1, PART_MSAT), None);
+    assert!(find_error(0, PART_MSAT).unwrap().contains("adds up to 0"));
+    assert!(
+        find_error(2, 2 * PART_MSAT)
+            .unwrap()
+            .contains("no fulfilled HTLC")
+    );
+}

@@ -1,0 +1,127 @@
+//! The operator's calls. Each can be repeated, cancelled, or interrupted by a crash or a failover.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use lnquorum_node::control::{ControlError, Request};
+use lnquorum_protocol::Act;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::time::timeout;
+
+use super::Workload;
+use crate::Violation;
+use crate::reference::{Answer, Subject};
+
+/// A request that the model follows.
+#[derive(Clone)]
+pub(super) struct Command {
+    pub subject: Subject,
+    pub request: Request,
+    /// The act and its expiry. Each call has it approved by the roster of its time.
+    pub act: Option<(Act, u64)>,
+}
+
+impl Workload {
+    /// Runs `command` up to three times, and keeps it for later rounds.
+    pub async fn issue_command(self: &Rc<Self>, command: Command) -> Result<(), Violation> {
+        let simulation = &self.simulation;
+        self.requests.borrow_mut().push(command.clone());
+        if simulation.draw_bool(0.15) {
+            simulation.count_event("calls/repeated concurrently");
+            let (workload, command) = (self.clone(), command.clone());
+            self.spawn_checked(&simulation.stopped, async move {
+                workload.simulation.sleep_between(0..=40).await;
+                workload.run_command(&command).await.map(drop)
+            });
+        }
+        for _ in 0..simulation.choose(&[1, 1, 2, 3]) {
+            self.run_command(&command).await?;
+            simulation.sleep_between(0..=400).await;
+        }
+        Ok(())
+    }
+
+    pub async fn repeat_earlier_request(self: &Rc<Self>) -> Result<(), Violation> {
+        let command = self.simulation.draw_item(&self.requests.borrow());
+        match command {
+            Some(command) => self.run_command(&command).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes one call, and gives the model its answer.
+    pub async fn run_command(self: &Rc<Self>, command: &Command) -> Result<Answer, Violation> {
+        let mut request = command.request.clone();
+        if let Some((act, expires_at_s)) = command.act.clone() {
+            let bytes = borsh::to_vec(&self.approve_act(act, expires_at_s));
+            let bytes = bytes.expect("writing to a vector cannot fail");
+            match &mut request {
+                Request::Pay(request) => request.approval = bytes,
+                Request::OpenChannel(request) => request.push_approval = bytes,
+                Request::Withdraw { approval } => *approval = bytes,
+                _ => {}
+            }
+        }
+        let call = self.get_model().start_call(command.subject.clone());
+        tracing::debug!("{} starts", command.subject);
+        let result = self.call_with_faults(request).await;
+        tracing::debug!("{} is answered with {result:?}", command.subject);
+        let answer = match result {
+            Some(Ok(value)) => {
+                self.check_result(&command.request, value)?;
+                Answer::Done
+            }
+            Some(Err(ControlError::Refused(message) | ControlError::Unavailable(message))) => {
+                Answer::Failed(message)
+            }
+            Some(Err(ControlError::Pending(_))) | None => Answer::Unknown,
+        };
+        let [subject, outcome] = [format!("{:?}", command.subject), format!("{answer:?}")]
+            .map(|text| String::from_iter(text.chars().take_while(char::is_ascii_alphabetic)));
+        (self.simulation).count_event(&format!("answers/{subject}/{outcome}").to_lowercase());
+        self.get_model().end_call(call, answer.clone());
+        Ok(answer)
+    }
+
+    /// Returns the result of a request that has no effect unless it is answered.
+    pub async fn query_node<T: DeserializeOwned>(self: &Rc<Self>, request: Request) -> Option<T> {
+        let value = self.call_with_faults(request).await?.ok()?;
+        Some(serde_json::from_value(value).expect("the answer has the documented type"))
+    }
+
+    /// Returns `None` if the call has no answer.
+    async fn call_with_faults(
+        self: &Rc<Self>,
+        request: Request,
+    ) -> Option<Result<Value, ControlError>> {
+        let (simulation, round) = (&self.simulation, self.round.borrow().clone());
+        let call = self.system.nodes.send_request(0, request);
+        let max_delay_ms = simulation.choose(&[10, 40, 200]);
+        let delay = Duration::from_millis(simulation.draw_range(0..=max_delay_ms));
+        match simulation.draw_range(0..10) {
+            _ if round.is_cancelled() => {}
+            0 => {
+                simulation.count_event("calls/cancelled");
+                return timeout(delay, call).await.ok().flatten();
+            }
+            index @ (1 | 2) => {
+                let workload = self.clone();
+                self.spawn_checked(&simulation.stopped, async move {
+                    tokio::time::sleep(delay).await;
+                    let _guard = workload.process_lock.lock().await;
+                    if round.is_cancelled() {
+                        return Ok(());
+                    }
+                    (workload.simulation).count_event("calls/interrupted by a crash or a failover");
+                    match index {
+                        1 => workload.restart_node().await,
+                        _ => workload.fail_over().await,
+                    }
+                });
+            }
+            _ => {}
+        }
+        call.await
+    }
+}

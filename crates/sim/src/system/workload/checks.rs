@@ -1,0 +1,267 @@
+//! What must hold during a run: at each answer, and whenever all faults are repaired.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bitcoin::Txid;
+use bitcoin::hex::FromHex;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
+use lnquorum_node::control::{
+    AccountKind, ChannelPhase, ChannelSummary, EntryKind, HistoryEntry, HistoryPage,
+    PaymentReceipt, Request,
+};
+use lnquorum_protocol::spend::Account;
+use lnquorum_testkit::peers::{ChannelSnapshot, HtlcChange, Resolution};
+use serde_json::Value;
+
+use super::Workload;
+use super::blocks::Outage;
+use crate::reference::{Entry, EntrySubject, ExpectedBalances, Purpose};
+use crate::{Property, Violation};
+
+/// The blocks within which a close or a funding that is done must confirm.
+const MAX_CONFIRMATION_BLOCKS: usize = 12;
+
+type Snapshots = BTreeMap<ChannelId, ChannelSnapshot>;
+
+impl Workload {
+    /// Checks the content of a successful answer to `request`.
+    pub fn check_result(&self, request: &Request, result: Value) -> Result<(), Violation> {
+        match request {
+            Request::Pay(request) => {
+                let receipt = serde_json::from_value::<PaymentReceipt>(result);
+                Property::Answer.require(
+                    receipt.is_ok_and(|receipt| {
+                        compute_payment_hash(&receipt.preimage) == request.payment_hash
+                    }),
+                    format_args!("a payment was answered with a wrong preimage"),
+                )
+            }
+            Request::CloseChannel { channel_id, .. } => {
+                let funding_outpoint = self.list_funded_channels()[channel_id].funding_outpoint;
+                let txid = serde_json::from_value::<Txid>(result).ok();
+                let report = txid.and_then(|txid| self.simulation.ledger.get_transaction(txid));
+                Property::Answer.require(
+                    report.is_none_or(|report| {
+                        report.transaction.input[0].previous_output == funding_outpoint
+                    }),
+                    format_args!(
+                        "the close of {channel_id} was answered with {txid:?}, which is none"
+                    ),
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_closes(&self) -> Result<(), Violation> {
+        let ledger = &self.simulation.ledger;
+        (self.get_model()).check_closes(|outpoint| ledger.get_spend(&outpoint).is_some())
+    }
+
+    /// Requires that every call finishes, that the node forwards again, and that its reports are right.
+    pub async fn check_quiescent_state(self: &Rc<Self>) -> Result<(), Violation> {
+        self.wait_until_settled().await?;
+        self.simulation.set_feerate(1);
+        self.finish_withdrawals().await?;
+        for remaining_count in (0..MAX_CONFIRMATION_BLOCKS).rev() {
+            let Some(call) = self.get_model().find_unconfirmed_call(&self.read_chain()) else {
+                break;
+            };
+            Property::Answer.require(remaining_count > 0, format_args!("{call}"))?;
+            self.mine_block(&Outage::default()).await?;
+        }
+        self.check_reports().await?;
+        self.check_forwarding().await
+    }
+
+    /// Waits until each channel without a reason to close is usable and idle, and each of its HTLCs
+    /// waits for a peer or for the ledger.
+    pub async fn wait_until_settled(&self) -> Result<(), Violation> {
+        (self.system.wait_until(async || {
+            self.simulation.record_result(self.check_closes());
+            let snapshots = self.take_open_snapshots().await;
+            snapshots.iter().find_map(|(id, snapshot)| {
+                if !snapshot.is_usable || !snapshot.is_idle {
+                    return Some(format!("channel {id} is not usable and idle: {snapshot:?}"));
+                }
+                let stuck =
+                    (snapshot.htlcs.iter()).find(|htlc| !self.may_wait(htlc, &snapshots))?;
+                Some(format!("channel {id} does not settle {stuck:?}"))
+            })
+        }))
+        .await
+    }
+
+    /// Returns the peers' view of the channels that are at depth, and have no reason to close.
+    async fn take_open_snapshots(&self) -> Snapshots {
+        let (ledger, mut snapshots) = (&self.simulation.ledger, Snapshots::new());
+        for (id, channel) in self.list_funded_channels() {
+            let report = ledger.get_transaction(channel.funding_outpoint.txid);
+            let height = report.and_then(|report| report.height);
+            if height.is_some_and(|height| height + 2 <= ledger.get_height())
+                && !self.get_model().may_close(id.0)
+                && let Some(snapshot) = self.system.peers.take_snapshot(id).await
+            {
+                snapshots.insert(id, snapshot);
+            }
+        }
+        snapshots
+    }
+
+    fn may_wait(&self, htlc: &Htlc, snapshots: &Snapshots) -> bool {
+        let list_siblings = |offerer| {
+            let htlcs = snapshots.values().flat_map(|snapshot| &snapshot.htlcs);
+            htlcs.filter(move |other| {
+                (other.offerer, other.payment_hash) == (offerer, htlc.payment_hash)
+            })
+        };
+        let model = self.get_model();
+        match (htlc.offerer, model.get_purpose(htlc.payment_hash)) {
+            (Side::Remote, _) => self.held_payments.borrow().contains_key(&htlc.payment_hash),
+            (_, Some(Purpose::Forward { outgoing, .. })) => {
+                model.may_close(outgoing) || list_siblings(Side::Remote).next().is_some()
+            }
+            (_, Some(Purpose::Invoice { amount_msat })) => {
+                list_siblings(Side::Local)
+                    .map(|part| part.amount_msat)
+                    .sum::<u64>()
+                    < amount_msat
+            }
+            _ => false,
+        }
+    }
+
+    /// Requires that a forward succeeds, unless an HTLC, a suspension or a limit can prevent that.
+    async fn check_forwarding(&self) -> Result<(), Violation> {
+        let settings = self.amendments.settings.borrow().clone();
+        let snapshots = self.take_open_snapshots().await;
+        let has_liquidity = |snapshot: &&ChannelSnapshot| {
+            snapshot
+                .local_balance_msat
+                .min(snapshot.remote_balance_msat)
+                > 200_000_000
+        };
+        if snapshots.values().filter(has_liquidity).count() < 2
+            || settings.suspended
+            || settings.limits.min_expiry_gap_blocks > 40
+            || self
+                .get_model()
+                .find_last_expiry(&self.read_chain())
+                .is_some()
+        {
+            return Ok(());
+        }
+        self.simulation
+            .count_event("workload/checks that forwards resume");
+        (self.system.wait_until(async || {
+            let payment_id = self.send_valid_forward(50_000..=60_000, Resolution::Fulfill)?;
+            self.simulation.sleep_between(1_000..=1_000).await;
+            (self.system.get_change(payment_id, Side::Local) != Some(HtlcChange::Fulfilled))
+                .then(|| "the node refuses every forward".into())
+        }))
+        .await
+    }
+
+    /// Compares the node's history and its list of channels with the ledger and the peers.
+    pub async fn check_reports(self: &Rc<Self>) -> Result<(), Violation> {
+        if self.simulation.plan.has_gateway {
+            return Ok(());
+        }
+        // A new history begins at the tip, and lists a later transaction only at depth.
+        let ledger = &self.simulation.ledger;
+        while ledger.get_height() < self.system.nodes.get_history_height() + 2 {
+            self.mine_block(&Outage::default()).await?;
+        }
+        self.wait_until_settled().await?;
+        self.simulation
+            .count_event("workload/checks of the history");
+        let result = self.system.wait_until(async || {
+            let snapshots = self.take_open_snapshots().await;
+            match self.find_history_error(&snapshots).await {
+                None => self.find_listing_error(&snapshots).await,
+                error => error,
+            }
+        });
+        (result.await).map_err(|violation| Property::Answer.build_violation(violation.detail))
+    }
+
+    async fn find_history_error(self: &Rc<Self>, snapshots: &Snapshots) -> Option<String> {
+        let Some(page) = self
+            .query_node::<HistoryPage>(Request::ListHistory(Default::default()))
+            .await
+        else {
+            return Some("the node does not list its history".into());
+        };
+        let cluster = &self.simulation.keys.cluster;
+        let reserve_accounts = Account::ALL
+            .into_iter()
+            .filter(|account| *account != Account::Wallet);
+        let compute_balance_msat = |snapshot: &ChannelSnapshot| {
+            let offered = snapshot
+                .htlcs
+                .iter()
+                .filter(|htlc| htlc.offerer == Side::Remote);
+            snapshot.remote_balance_msat + offered.map(|htlc| htlc.amount_msat).sum::<u64>()
+        };
+        let expected = ExpectedBalances {
+            height: self.simulation.ledger.get_height() - 2,
+            wallet_script: cluster.get_script(Account::Wallet).clone(),
+            reserve_scripts: reserve_accounts
+                .map(|account| cluster.get_script(account).clone())
+                .collect(),
+            channels_msat: (snapshots.iter())
+                .map(|(id, snapshot)| (id.0, compute_balance_msat(snapshot)))
+                .collect(),
+        };
+        let entries = Vec::from_iter(page.entries.iter().map(convert_entry));
+        let error = (self.get_model()).find_history_error(&self.read_chain(), &entries, &expected);
+        error.inspect(|_| tracing::trace!("history: {:#?}", page.entries))
+    }
+
+    async fn find_listing_error(self: &Rc<Self>, snapshots: &Snapshots) -> Option<String> {
+        let Some(summaries) = self
+            .query_node::<Vec<ChannelSummary>>(Request::ListChannels)
+            .await
+        else {
+            return Some("the node does not list its channels".into());
+        };
+        self.list_confirmed_channels()
+            .into_iter()
+            .find_map(|(id, channel)| {
+                let summary = summaries.iter().find(|summary| summary.channel_id == id);
+                let spend = self.simulation.ledger.get_spend(&channel.funding_outpoint);
+                let is_right = summary.is_some_and(|summary| match snapshots.get(&id) {
+                    Some(snapshot) => {
+                        (summary.phase, summary.is_usable) == (ChannelPhase::Ready, true)
+                            && summary.local_balance_msat == snapshot.remote_balance_msat
+                            && summary.pending_htlc_count == snapshot.htlcs.len()
+                    }
+                    None if spend.is_some_and(|spend| spend.height.is_some()) => {
+                        matches!(summary.phase, ChannelPhase::Closing | ChannelPhase::Closed)
+                    }
+                    None => summary.phase != ChannelPhase::Closed,
+                });
+                (!is_right).then(|| format!("the node lists channel {id} as {summary:?}"))
+            })
+    }
+}
+
+fn convert_entry(entry: &HistoryEntry) -> Entry {
+    let parse_key = |text: &Option<String>| <[u8; 32]>::from_hex(text.as_deref()?).ok();
+    Entry {
+        subject: match entry.account {
+            AccountKind::Channel => {
+                EntrySubject::Channel(parse_key(&entry.channel_id).unwrap_or_default())
+            }
+            AccountKind::Wallet => EntrySubject::Wallet,
+            _ => EntrySubject::FeeReserve,
+        },
+        amount_msat: entry.amount_msat,
+        fee_msat: entry.fee_msat,
+        hash: parse_key(&entry.payment_hash),
+        txid: entry.txid,
+        is_withdrawal: entry.kind == EntryKind::Withdrawal,
+    }
+}

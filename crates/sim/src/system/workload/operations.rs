@@ -1,0 +1,80 @@
+//! The table of operations. To add one, write its method and add a row.
+
+use std::rc::Rc;
+
+use futures::future::LocalBoxFuture;
+use rand::seq::IndexedRandom;
+
+use super::Workload;
+use crate::Violation;
+use crate::simulation::Simulation;
+
+pub(super) struct Operation {
+    pub name: &'static str,
+    /// Its frequency, relative to the other operations of a run.
+    weight: u32,
+    pub timing: Timing,
+    pub run: fn(Rc<Workload>) -> LocalBoxFuture<'static, Result<(), Violation>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Timing {
+    /// It runs beside later operations, and every run has it.
+    Traffic,
+    /// It runs beside later operations.
+    Concurrent,
+    /// No other operation starts, and no other task restarts a node, until it returns.
+    Exclusive,
+}
+
+macro_rules! define_operations {
+    ($($method:ident: $weight:literal, $timing:ident;)*) => {
+        pub(super) const OPERATIONS: &[Operation] = &[$(Operation {
+            name: stringify!($method),
+            weight: $weight,
+            timing: Timing::$timing,
+            run: |workload| Box::pin(async move { workload.$method().await }),
+        }),*];
+    };
+}
+
+define_operations! {
+    send_forward: 12, Traffic;
+    send_invalid_forward: 2, Concurrent;
+    send_small_forwards: 2, Concurrent;
+    release_held_payment: 4, Concurrent;
+    pay_new_invoice: 12, Concurrent;
+    pay_old_invoice: 3, Concurrent;
+    pay_peer: 10, Concurrent;
+    repeat_earlier_request: 6, Concurrent;
+    update_peer_feerate: 1, Concurrent;
+
+    open_own_channel: 4, Concurrent;
+    open_peer_channel: 2, Concurrent;
+    request_close: 4, Concurrent;
+    close_as_peer: 3, Concurrent;
+    withdraw_funds: 5, Concurrent;
+    deposit_funds: 1, Concurrent;
+    amend_settings: 4, Concurrent;
+    rotate_roster: 2, Exclusive;
+
+    restart_node: 4, Exclusive;
+    fail_over: 4, Exclusive;
+    restart_watchtower: 1, Exclusive;
+    disturb_voters: 5, Concurrent;
+    cut_voter_power: 1, Concurrent;
+    disturb_connection: 4, Concurrent;
+    disturb_bitcoind: 6, Concurrent;
+    mine_block_early: 4, Concurrent;
+    reorganize_blocks: 2, Concurrent;
+    evict_transaction: 3, Concurrent;
+    change_feerate: 2, Concurrent;
+}
+
+pub(super) fn draw_operation<'a>(
+    simulation: &Simulation,
+    operations: &[&'a Operation],
+) -> &'a Operation {
+    (operations.choose_weighted(&mut simulation.get_rng(), |operation| operation.weight))
+        .expect("every run has an operation with a weight")
+}

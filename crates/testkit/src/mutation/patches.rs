@@ -340,4 +340,41 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "= self.close_evidence.as_deref()",
         r#"= self.close_evidence.as_deref().filter(|_| !lnquorum_protocol::is_mutated("no_release_of_queued_forwards"))"#,
     ),
+    // A maintenance collects the outputs of a retirement that is not admitted.
+    (
+        "crates/onchain/src/maintenance/view.rs",
+        "budget.is_retirement() && budget.is_admitted",
+        r#"budget.is_retirement() && (budget.is_admitted || lnquorum_protocol::is_mutated("unadmitted_retirement"))"#,
+    ),
+    // A maintenance collects the change that an HTLC transaction needs.
+    (
+        "crates/onchain/src/maintenance/view.rs",
+        "if !idle_change.is_empty() {",
+        r#"if !idle_change.is_empty() && !lnquorum_protocol::is_mutated("early_change_collection") {"#,
+    ),
+    // Maintenance has no daily limit.
+    (
+        "crates/onchain/src/maintenance/fee_limit.rs",
+        "limit_sat.saturating_sub(paid",
+        r#"if lnquorum_protocol::is_mutated("no_maintenance_limit") { return limit_sat; }
+        limit_sat.saturating_sub(paid"#,
+    ),
+    // A maintenance creates the plan's outputs whatever the existing ones total.
+    (
+        "crates/onchain/src/maintenance/planner.rs",
+        "if existing_sat + value_sat <= total_sat",
+        r#"if (existing_sat + value_sat <= total_sat || lnquorum_protocol::is_mutated("outputs_beyond_total"))"#,
+    ),
+    // A watchtower treats another's maintenance like a claim, and sends a second one.
+    (
+        "crates/onchain/src/maintenance/mod.rs",
+        "if spends.maintenance.is_none()",
+        r#"if spends.maintenance.is_none() && !lnquorum_protocol::is_mutated("concurrent_maintenance")"#,
+    ),
+    // A maintenance replaces any transaction that stays within the reserve.
+    (
+        "crates/onchain/src/maintenance/mod.rs",
+        "transaction.lock_time == LockTime::ZERO",
+        r#"(transaction.lock_time == LockTime::ZERO || lnquorum_protocol::is_mutated("maintenance_replaces_withdrawal"))"#,
+    ),
 ];

@@ -15,7 +15,7 @@ use lnquorum_protocol::{
     Request, Response, Route, Slot, Source, Update, VoterIndex, VoterKeys, VoterStatus,
 };
 use lnquorum_setup::{Name, VoterDirectory};
-use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, build_fee_outputs};
 use lnquorum_testkit::ledger::{Ledger, LedgerClient};
 use lnquorum_testkit::mutation::MUTATION_VARIABLE;
 use lnquorum_testkit::script::{
@@ -48,6 +48,8 @@ pub struct Testbed {
     pub deposits: [WalletInput; 2],
     /// The fee reserve's initial output. The ledger rejects its split until [`Self::accept_splits`].
     pub reserve: WalletInput,
+    /// The total of the initial fee outputs. They are at depth once a channel is open.
+    pub fee_output_sat: u64,
     /// The outputs from which all funds of both sides descend.
     pub root_outputs: Vec<(OutPoint, TxOut)>,
     /// What the operator owns, before fees.
@@ -108,12 +110,18 @@ pub fn build_fulfill<F>(id: u64) -> Update<F> {
 
 impl Testbed {
     pub fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    /// Without `funds_fee_reserve`, the reserve has only its pool.
+    pub fn start_with(edit_options: impl FnOnce(&mut ClusterOptions)) -> Self {
         let mutation = std::env::var(MUTATION_VARIABLE).unwrap_or_default();
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         (options.starts_node, options.starts_watchtower) = (false, mutation != "no_watchtower");
-        options.funds_fee_reserve = false;
         options.limits.fee_reserve_sat = RESERVE_SAT;
+        edit_options(&mut options);
+        let has_fee_outputs = std::mem::take(&mut options.funds_fee_reserve);
         let mut cluster = LocalCluster::launch(options).unwrap();
         let mut node =
             Coordinator::connect(&cluster.load_coordinator(Name::Node).unwrap()).unwrap();
@@ -140,7 +148,10 @@ impl Testbed {
             script_pubkey: node.cluster.get_script(Account::FeeReserve).clone(),
         };
         runtime.block_on(ledger.set_split_rejection(true)).unwrap();
-        let outputs = [deposit.clone(), deposit, reserve];
+        let mut fee_outputs = build_fee_outputs(&node.cluster);
+        fee_outputs.retain(|_| has_fee_outputs);
+        let fee_output_sat = fee_outputs.iter().map(|output| output.value.to_sat()).sum();
+        let outputs = [vec![deposit.clone(), deposit, reserve], fee_outputs].concat();
         let outpoints = runtime.block_on(ledger.fund(&outputs)).unwrap();
         let mut testbed = Self {
             node,
@@ -154,7 +165,8 @@ impl Testbed {
                 value_sat: RESERVE_SAT,
             },
             root_outputs: Vec::from_iter(outpoints.into_iter().zip(outputs)),
-            operator_sat: 2 * DEPOSIT_SAT + RESERVE_SAT,
+            fee_output_sat,
+            operator_sat: 2 * DEPOSIT_SAT + RESERVE_SAT + fee_output_sat,
             closing_indexes: BTreeMap::new(),
             leaked_secret: None,
             revealed_payments: BTreeSet::new(),

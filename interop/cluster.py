@@ -29,14 +29,15 @@ PROTO_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/gateway/proto
 # The most blocks that the node must read within one TIMEOUT_S.
 BATCH_BLOCK_COUNT = 144
 LOG_TAIL_LINE_COUNT = 20
-# Filling the default pool takes half of a short case's CPU time.
-SLOT_POOL_SIZE = 64
+# Filling the default pools takes most of a short case's CPU time.
+POOL_SIZES = {"slot_pool_size": 64, "nonce_pool_size": 256}
 
 
-def reduce_slot_pool(node_directory: Path) -> None:
-    """Sets `slot_pool_size` in the configuration of a node that has not started."""
+def reduce_pools(node_directory: Path) -> None:
+    """Writes POOL_SIZES to the configuration of a node that has not started."""
     path = node_directory / "config.toml"
-    path.write_text(re.sub(r"slot_pool_size = \d+", f"slot_pool_size = {SLOT_POOL_SIZE}", path.read_text()))
+    for key, size in POOL_SIZES.items():
+        path.write_text(re.sub(rf"{key} = \d+", f"{key} = {size}", path.read_text()))
 
 
 class Cluster:
@@ -89,7 +90,7 @@ class Cluster:
             if line.startswith(("device", "witness")):
                 self.voter_pids.append(int(line.split()[1]))
             elif line == "The cluster is running.":
-                reduce_slot_pool(self.node_directory)
+                reduce_pools(self.node_directory)
                 self.config = tomllib.loads((self.node_directory / "config.toml").read_text())
                 self.node_id = bytes.fromhex(self.get_status()["node_id"])
                 return self.wait_for_voters()

@@ -39,7 +39,7 @@ pub struct ClientOptions {
     pub request_timeout: Duration,
     /// Unused key slots to keep. A refill needs all N devices.
     pub slot_pool_size: usize,
-    /// Nonces to keep for each device. The default covers two commitments with 966 HTLCs.
+    /// Nonces to keep for each device.
     pub nonce_pool_size: usize,
 }
 
@@ -59,7 +59,7 @@ impl ClientOptions {
             standby_steps_per_s: 100.0,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: NodeLimits::default().slot_pool_size,
-            nonce_pool_size: 2304,
+            nonce_pool_size: NodeLimits::default().nonce_pool_size,
         }
     }
 }

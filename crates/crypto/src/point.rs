@@ -19,29 +19,20 @@ const DIGIT_COUNT: usize = 32;
 
 /// Entry `[row][digit - 1]` is `digit * 256^row * G`. The table takes 510 KiB. Its access pattern
 /// reveals the scalar, so it serves public scalars only.
-static GENERATOR_MULTIPLES: LazyLock<[Box<[Point]>; DIGIT_COUNT]> = LazyLock::new(|| {
-    let mut table: [Box<[Point]>; DIGIT_COUNT] = Default::default();
-    // On one thread, it would delay each start of a process by 45 ms.
-    std::thread::scope(|scope| {
-        for (first_row, rows) in (0..)
-            .step_by(ROWS_PER_THREAD)
-            .zip(table.chunks_mut(ROWS_PER_THREAD))
-        {
-            scope.spawn(move || {
-                for (row, multiples) in (first_row..).zip(rows) {
-                    *multiples = compute_generator_multiples(row);
-                }
-            });
-        }
-    });
-    table
-});
-const ROWS_PER_THREAD: usize = 8;
+static GENERATOR_MULTIPLES: LazyLock<[Box<[Point]>; DIGIT_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|row| compute_generator_multiples(row as u64)));
 
+/// Every process computes the table, so a row shares one field inversion.
 fn compute_generator_multiples(row: u64) -> Box<[Point]> {
-    let base = derive_point(&Scalar::from(256u32).pow_vartime([row]));
-    let multiples = std::iter::successors(Some(base), |point| sum_points([point, &base]));
-    multiples.take(u8::MAX.into()).collect()
+    let base = derive_point(&Scalar::from(256u32).pow_vartime([row])).to_affine();
+    let mut sum = ProjectivePoint::IDENTITY;
+    let multiples: [_; u8::MAX as usize] = std::array::from_fn(|_| {
+        sum += base;
+        sum
+    });
+    (ProjectivePoint::batch_normalize_vartime(&multiples).iter())
+        .map(|point| Point::from_affine(point).expect("the multiplier is below the group order"))
+        .collect()
 }
 
 /// A secp256k1 point other than infinity.

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Name;
 
+/// The other half of a device's capacity is for the nonces of the recent demand.
+const MAX_NONCE_POOL_SIZE: usize = lnquorum_protocol::NONCE_POOL_CAPACITY / 2;
+
 /// The configuration of a device or a witness.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +81,9 @@ pub struct NodeLimits {
     /// The unused key slots to keep, which open channels while a device is down. A refill needs
     /// all N devices.
     pub slot_pool_size: usize,
+    /// The nonces to fetch ahead from each device, besides those for the recent demand. The default
+    /// covers two commitments with 966 HTLCs.
+    pub nonce_pool_size: usize,
     /// The most peer connections.
     pub max_connection_count: usize,
     /// A peer that sends no message for half of this gets a `ping`, and then is disconnected.
@@ -102,6 +108,7 @@ impl Default for NodeLimits {
     fn default() -> Self {
         Self {
             slot_pool_size: 1024,
+            nonce_pool_size: 2304,
             max_connection_count: 16_384,
             peer_idle_timeout_ms: const { NonZeroU32::new(120_000).unwrap() },
             max_reservations_per_hour: 5_000,
@@ -150,6 +157,14 @@ impl CoordinatorConfig {
                 return Err(format!("voters.{name}: the manifest has no such voter"));
             }
             parse_port(address).map_err(|reason| format!("voters.{name}: {reason}"))?;
+        }
+        if let Some(node) = &self.node
+            && node.limits.nonce_pool_size > MAX_NONCE_POOL_SIZE
+        {
+            return Err(format!(
+                "node.limits.nonce_pool_size: expected at most {MAX_NONCE_POOL_SIZE}, got {}",
+                node.limits.nonce_pool_size
+            ));
         }
         check_ledger_url(&self.ledger)
     }

@@ -67,6 +67,7 @@ impl Client {
         };
         if let Some(node) = &directory.config.node {
             options.slot_pool_size = node.limits.slot_pool_size;
+            options.nonce_pool_size = node.limits.nonce_pool_size;
         }
         let log_directory = directory.data_directory.join(LOG_DIRECTORY);
         Self::start_with_log_directory(directory, options, Some(log_directory)).await

@@ -33,6 +33,13 @@ const THEFT_TEST: &str = "theft::one_byzantine_voter_cannot_get_a_commitment_rev
 
 #[test]
 #[ignore = "builds a patched copy of the source"]
+fn patched_copy_builds() {
+    let mutant = Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    assert!(mutant.build_tests(&["sim", "system"]).unwrap().success());
+}
+
+#[test]
+#[ignore = "builds a patched copy of the source"]
 fn quorum_of_k_lets_the_peer_steal() {
     assert!(run_mutant(THEFT_TEST, "", "").is_passed);
     assert_caught(

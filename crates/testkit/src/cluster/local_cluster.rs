@@ -387,6 +387,10 @@ impl LocalCluster {
 
     /// Returns the node's addresses.
     pub fn get_node_config(&self) -> NodeConfig {
+        let mut limits = lnquorum_setup::NodeLimits::default();
+        if self.options.has_small_pools {
+            (limits.slot_pool_size, limits.nonce_pool_size) = (64, 256);
+        }
         NodeConfig {
             peer_listen: self.peer_port.address(),
             control_listen: self.ports[&Process::Node].address(),
@@ -395,8 +399,7 @@ impl LocalCluster {
                 max_reservations_per_hour: 1_000_000,
                 // A workload may fill both directions of a channel.
                 max_accepted_htlcs: const { NonZeroU16::new(MAX_HTLC_COUNT as u16).unwrap() },
-                slot_pool_size: self.options.slot_pool_size,
-                ..Default::default()
+                ..limits
             },
         }
     }

@@ -66,8 +66,9 @@ pub struct ClusterOptions {
     pub block_interval: Option<Duration>,
     /// Whether the processes run with [`limit_thread_pools`].
     pub limits_thread_pools: bool,
-    /// The node's `slot_pool_size`. Filling the default pool takes half of a short test's CPU time.
-    pub slot_pool_size: usize,
+    /// Whether the node keeps few key slots and nonces. Filling the default pools takes most of a
+    /// short test's CPU time.
+    pub has_small_pools: bool,
 }
 
 impl ClusterOptions {
@@ -88,7 +89,7 @@ impl ClusterOptions {
             watchtower_poll_interval_s: Some(1),
             block_interval: None,
             limits_thread_pools: true,
-            slot_pool_size: 64,
+            has_small_pools: true,
         }
     }
 
@@ -106,7 +107,7 @@ impl ClusterOptions {
             starts_second_watchtower: true,
             watchtower_poll_interval_s: None,
             limits_thread_pools: false,
-            slot_pool_size: lnquorum_setup::NodeLimits::default().slot_pool_size,
+            has_small_pools: false,
             ..Self::new(executable, directory)
         }
     }

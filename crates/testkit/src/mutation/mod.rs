@@ -9,7 +9,7 @@ mod patches;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 
 use self::patches::PATCHES;
 
@@ -82,6 +82,13 @@ impl Mutant {
         })
     }
 
+    /// Builds the copy's integration test binaries `targets` together.
+    pub fn build_tests(&self, targets: &[&str]) -> io::Result<ExitStatus> {
+        (self.build_test_command().arg("--no-run"))
+            .args(targets.iter().flat_map(|target| ["--test", target]))
+            .status()
+    }
+
     /// Builds the copy if needed, and runs test `name` of the integration test binary `target` with
     /// `mutations`, even if it is ignored. Its child processes inherit them, and its
     /// `CARGO_BIN_EXE_lnquorum` is the patched binary.
@@ -102,21 +109,10 @@ impl Mutant {
         mutations: &str,
         expected_violation: &str,
     ) -> Result<TestOutcome, MutationError> {
-        // `--workspace` selects the dependency features of `cargo test --workspace`.
-        let result = Command::new(env!("CARGO"))
-            .current_dir(&self.directory)
-            .env("CARGO_BUILD_BUILD_DIR", &self.build_directory)
-            .env("CARGO_TARGET_DIR", self.directory.join("target"))
+        let result = (self.build_test_command())
             .env(MUTATION_VARIABLE, mutations)
             .env(EXPECTED_VIOLATION_VARIABLE, expected_violation)
-            .args([
-                "test",
-                "--frozen",
-                "--quiet",
-                "--workspace",
-                "--test",
-                target,
-            ])
+            .args(["--test", target])
             .args(["--", "--exact", "--include-ignored", "--show-output", name])
             .output()?;
         let output = String::from_utf8_lossy(&result.stdout).into_owned();
@@ -130,6 +126,16 @@ impl Mutant {
             is_passed: result.status.success(),
             output,
         })
+    }
+
+    fn build_test_command(&self) -> Command {
+        let mut command = Command::new(env!("CARGO"));
+        // `--workspace` selects the dependency features of `cargo test --workspace`.
+        (command.args(["test", "--frozen", "--quiet", "--workspace"]))
+            .current_dir(&self.directory)
+            .env("CARGO_BUILD_BUILD_DIR", &self.build_directory)
+            .env("CARGO_TARGET_DIR", self.directory.join("target"));
+        command
     }
 }
 

@@ -257,6 +257,7 @@ fn watchtower_collects_neither_a_budget_nor_its_change_while_the_htlc_is_unresol
         "the budget is collected"
     );
 
+    testbed.set_flat_feerate(20);
     testbed.node.force_close(2).unwrap();
     let change = OutPoint::new(testbed.wait_for_spend(outpoint).txid, 0);
     testbed.mine(3);
@@ -268,7 +269,8 @@ fn watchtower_collects_neither_a_budget_nor_its_change_while_the_htlc_is_unresol
 
     // The peer claims the forward, so no HTLC transaction spends the change.
     testbed.revealed_payments.insert(0);
-    testbed.assert_only_fees_are_lost(5_000);
+    testbed.set_flat_feerate(1);
+    testbed.assert_only_fees_are_lost(15_000);
     testbed.mine_watched_blocks(1);
     assert_eq!(testbed.wait_for_spend(change).transaction.output.len(), 1);
     assert_eq!(testbed.get_account_balance_sat(Account::FeeChange), 0);

@@ -74,24 +74,39 @@ impl Allocator {
         share_sat: u64,
         budget_count: usize,
     ) -> Result<Vec<Vec<FeeOutput>>, Violation> {
-        let mut budgets = Vec::<Vec<FeeOutput>>::new();
-        for _ in 0..budget_count {
-            let Some(outputs) = self.inventory.select_outputs(share_sat, &budgets.concat()) else {
-                if self.refused_shares_sat.len() < MAX_REFUSED_HTLC_COUNT {
-                    (self.refused_shares_sat).insert(source, vec![share_sat; budget_count]);
-                }
-                return Err(Rule::FeeReserve.build_violation(
-                    format_args!("free fee outputs for {budget_count} shares of {share_sat} sat"),
-                    format_args!("enough for {}", budgets.len()),
-                ));
-            };
+        let check_quota = |values_sat: Vec<u64>| {
+            let usage = Usage::from_outputs(values_sat.into_iter());
+            peer_id.map_or(Ok(()), |id| {
+                self.quotas.check_usage(id, usage, "fee outputs")
+            })
+        };
+        let (mut budgets, shares_sat) =
+            (Vec::<Vec<FeeOutput>>::new(), vec![share_sat; budget_count]);
+        while budgets.len() < budget_count
+            && let Some(outputs) = self.inventory.select_outputs(share_sat, &budgets.concat())
+        {
             budgets.push(outputs);
         }
-        if let Some(peer_id) = peer_id.filter(|_| budget_count > 0) {
-            let values_sat = budgets.iter().flatten().map(|output| output.value_sat);
-            (self.quotas).check_usage(peer_id, Usage::from_outputs(values_sat), "fee outputs")?;
+        if budgets.len() == budget_count {
+            check_quota(
+                budgets
+                    .iter()
+                    .flatten()
+                    .map(|output| output.value_sat)
+                    .collect(),
+            )?;
+            return Ok(budgets);
         }
-        Ok(budgets)
+        // Other outputs would not help an HTLC beyond its quota, so that one must not change the plan.
+        if check_quota(shares_sat.clone()).is_ok()
+            && self.refused_shares_sat.len() < MAX_REFUSED_HTLC_COUNT
+        {
+            self.refused_shares_sat.insert(source, shares_sat);
+        }
+        Err(Rule::FeeReserve.build_violation(
+            format_args!("free fee outputs for {budget_count} shares of {share_sat} sat"),
+            format_args!("enough for {}", budgets.len()),
+        ))
     }
 
     /// Changes the requests of `slot`, whose channel is with `peer_id`, and binds exactly their outputs.
@@ -230,9 +245,12 @@ mod tests {
     }
 
     #[test]
-    fn repeated_refusal_of_one_htlc_counts_once() {
-        let allocator = &mut build_allocator();
-        (0..3).for_each(|_| assert_eq!(add_forward(allocator, 3_000_000), None));
-        assert_eq!(allocator.take_demand().refused_shares_sat, [3_000_000; 2]);
+    fn refused_htlc_counts_once_and_only_within_its_quota() {
+        let allocator = &mut Allocator::default();
+        allocator.replace_outputs(build_default_outputs()[..48].to_vec());
+        (0..3).for_each(|_| assert_eq!(add_forward(allocator, 48_000), None));
+        assert_eq!(allocator.take_demand().refused_shares_sat, [48_000; 2]);
+        assert_eq!(add_forward(allocator, 48_001), None);
+        assert!(allocator.take_demand().refused_shares_sat.is_empty());
     }
 }

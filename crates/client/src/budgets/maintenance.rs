@@ -196,19 +196,22 @@ impl Client {
         let (operations, retirement_count) = self.with_index(|index| {
             let outputs = Vec::from_iter(index.allocator.inventory.iter_outputs().map(build_input));
             let previous = state.fee_output_plan.clone().unwrap_or_default();
+            // Every reader scales the published plan, or the default, in this way.
+            let scaled = previous.scale_to_total(limits.fee_reserve_sat, &outputs);
             let plan = match may_publish {
                 true => {
                     let demand = index.allocator.take_demand();
-                    Arc::new(previous.adapt(limits.fee_reserve_sat, height, &outputs, &demand))
+                    previous.adapt(limits.fee_reserve_sat, height, &outputs, &demand)
                 }
-                false => previous.clone(),
+                false => scaled.clone(),
             };
             let mut retirements = list_retirements(index, &plan, &outputs, resolved);
             let room_count = MAX_BUDGET_COUNT.saturating_sub(state.budgets.len());
             retirements.truncate(room_count.min(MAX_STEP_RETIREMENT_COUNT));
             let retirement_count = retirements.len();
             let mut operations = proposed.add_budgets(index, &state, retirements);
-            operations.extend((plan != previous).then_some(Operation::PublishFeeOutputPlan(plan)));
+            operations
+                .extend((plan != scaled).then(|| Operation::PublishFeeOutputPlan(Arc::new(plan))));
             (operations, retirement_count)
         })?;
         if !operations.is_empty() {

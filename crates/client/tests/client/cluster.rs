@@ -5,13 +5,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{OutPoint, Script, Transaction, TxOut};
 use lnquorum_client::{Client, ClientOptions, MemoryLog, ResponseSender, VoterLink};
 use lnquorum_crypto::{
     GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
     generate_local_group_keys,
 };
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::spend::WalletInput;
 use lnquorum_protocol::{
     Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Proposal, Request,
     Response, Roster, Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
@@ -92,6 +93,26 @@ impl LedgerView for TestLedger {
         })
     }
 
+    fn list_unspent_outputs(&self, script: &Script) -> Vec<(WalletInput, u32)> {
+        let outputs = self.outputs.lock();
+        let paid = (outputs.iter()).filter(|(_, output)| output.script_pubkey == *script);
+        Vec::from_iter(paid.map(|(&outpoint, output)| {
+            let value_sat = output.value.to_sat();
+            (
+                WalletInput {
+                    outpoint,
+                    value_sat,
+                },
+                6,
+            )
+        }))
+    }
+
+    fn get_balance_sat(&self, script: &Script) -> u64 {
+        let outputs = self.list_unspent_outputs(script).into_iter();
+        outputs.map(|(output, _)| output.value_sat).sum()
+    }
+
     fn is_history_known(&self, _: &OutPoint) -> bool {
         !*self.is_searching.lock()
     }
@@ -145,6 +166,10 @@ impl Host {
 impl TestCluster {
     /// Creates a 3-of-5 cluster in which voter `i` has a round trip of `10 + 5i` ms.
     pub fn new(witness_count: usize) -> Self {
+        Self::with_limits(witness_count, Limits::default())
+    }
+
+    pub fn with_limits(witness_count: usize, limits: Limits) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let threshold = Threshold::new(3, 5).unwrap();
         let identities: Vec<_> = (0..5 + witness_count)
@@ -184,7 +209,7 @@ impl TestCluster {
                 limits: Limits {
                     daily_spending_limit_sat: 10_000_000,
                     allow_anchor_channels: true,
-                    ..Limits::default()
+                    ..limits
                 },
             },
         };

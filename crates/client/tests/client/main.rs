@@ -3,6 +3,7 @@
 
 mod allowances;
 mod amendments;
+mod budgets;
 mod byzantine_voters;
 mod catch_up;
 mod channel;

@@ -13,7 +13,7 @@ fn run_mutant(test_name: &str, mutations: &str, expected_message: &str) -> TestO
         .unwrap_or_else(|error| panic!("{error}"))
 }
 
-fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) -> String {
+pub fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) -> String {
     let outcome = run_mutant(test_name, mutations, expected_message);
     println!("{}", outcome.output);
     assert!(

@@ -2,6 +2,7 @@
 
 mod admission;
 mod ending;
+mod mutations;
 mod retirement;
 mod unbudgeted;
 

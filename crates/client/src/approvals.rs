@@ -128,8 +128,7 @@ impl Client {
     }
 
     /// Submits an amendment, a freeze or a recovery plan, and returns how many voters recorded it.
-    /// An amendment needs a close quorum, and the other acts the K devices that they name. While a voter
-    /// lacks an amendment, its limits bind only after [`lnquorum_protocol::AMENDMENT_GRACE_PERIOD_S`].
+    /// An amendment needs a close quorum, and the other acts the K devices that they name.
     pub async fn submit_approval(&self, approval: Arc<Approval>) -> Result<usize> {
         let signer_count = self.get_signer_count();
         let (voters, required_count) = match approval.verify_with_any_roster(self.cluster())? {

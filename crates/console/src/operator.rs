@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -11,9 +10,9 @@ use futures::stream::FuturesUnordered;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
-    AMENDMENT_GRACE_PERIOD_S, Act, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES,
-    PAYMENT_SLOT, REPORT_SLOT_COUNT, Report, ReportRequest, Request, Response, Settings, Slot,
-    VoterIndex, count_encoded_bytes, list_recorded_amendments,
+    Act, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES, PAYMENT_SLOT, REPORT_SLOT_COUNT,
+    Report, ReportRequest, Request, Response, Settings, Slot, VoterIndex, count_encoded_bytes,
+    list_recorded_amendments,
 };
 use lnquorum_setup::{
     ApprovalError, CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile,
@@ -24,9 +23,6 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::link::{REQUEST_TIMEOUT, build_response_error, compute_transfer_timeout};
 use crate::own_records::get_local_address;
 use crate::{AdminError, VoterConnection};
-
-/// Covers a voter's clock steps that are too small to end its grace periods.
-const GRACE_PERIOD_MARGIN_S: u64 = 3;
 
 /// Access to the voters with the key of any participant, a voter included.
 pub struct Operator {
@@ -49,18 +45,9 @@ pub struct Submission {
     threshold: usize,
     /// The time since the act's expiry, if it has expired.
     expired_age_s: Option<u64>,
-    /// Whether the act is an amendment with other limits than the version before it.
-    changes_limits: bool,
 }
 
 impl Submission {
-    /// Returns how long the voters that have recorded the act can still vote for a new step under the
-    /// superseded limits. That needs the vote of an honest voter without the amendment.
-    pub fn get_grace_period(&self) -> Option<Duration> {
-        (self.changes_limits && self.results.values().any(Result::is_err))
-            .then(|| Duration::from_secs(AMENDMENT_GRACE_PERIOD_S + GRACE_PERIOD_MARGIN_S))
-    }
-
     /// Fails unless enough voters have recorded the act.
     pub fn check_recorded(&self) -> Result<(), AdminError> {
         let recorded_count = self
@@ -271,8 +258,7 @@ impl Operator {
     }
 
     /// Gives an approved amendment to all voters, or a freeze or a plan to the devices that it
-    /// names. It can be repeated. The caller checks [`Submission::check_recorded`], and waits for
-    /// [`Submission::get_grace_period`].
+    /// names. It can be repeated. The caller checks [`Submission::check_recorded`].
     pub async fn submit_proposal(&self, file: &ProposalFile) -> Result<Submission, AdminError> {
         file.verify(&self.cluster)?;
         // Voters may have recorded an approved act before its expiry, so only they know the outcome.
@@ -296,9 +282,6 @@ impl Operator {
                 ));
             }
         };
-        let changes_limits = matches!(file.act(), Act::Amend(settings)
-            if !Settings::from_amendments(&self.cluster, &file.amendments)
-                .is_ok_and(|previous| previous.limits == settings.limits));
         let results = join_all(
             voters
                 .iter()
@@ -311,7 +294,6 @@ impl Operator {
             required_count,
             threshold: self.cluster.threshold().k().into(),
             expired_age_s,
-            changes_limits,
         })
     }
 

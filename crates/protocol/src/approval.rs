@@ -362,11 +362,6 @@ fn list_reported_amendments(
     (version + 1..).map_while(find_recorded).cloned().collect()
 }
 
-/// For this time after it has recorded an amendment, a voter also votes for a step under the superseded
-/// limits, if K voters have. Such a step cannot be withdrawn, but one of the K may be an honest voter that
-/// never gets the amendment. So a submission that misses a voter succeeds only after this time.
-pub const AMENDMENT_GRACE_PERIOD_S: u64 = 20;
-
 impl Settings {
     /// Returns the digest by which a coordinator compares its `versions`, from 0 on, with a voter's.
     pub fn compute_digest(versions: &[Arc<Self>]) -> Digest {

@@ -231,7 +231,8 @@ pub enum Operation {
     /// Changes the allowance table, on [`crate::Limits::allowance_slot`]. The client makes these steps.
     UpdateAllowances(Box<AllowanceUpdate>),
     /// The signatures of an update quorum on the [`crate::StepCheck`] of the preceding operations. They
-    /// replace each voter's own check of other slots and the ledger. The client appends this operation.
+    /// replace each voter's own check of the limits, other slots and the ledger, except for a forward. The
+    /// client appends this operation.
     AttachChecks(Vec<Vote>),
     /// Adds assignments to the allowance table. The ticket of one that they replace must be released.
     AssignShares(Vec<ShareAssignment>),

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{
-    CertifiedState, OutputRequest, Refusal, Request, Response, SignedStep, SlotState, Step,
-    StepDecision, Vote, VoterIndex,
+    CertifiedState, OutputRequest, Refusal, Request, Response, SignedStep, SlotState, StepDecision,
+    Vote, VoterIndex,
 };
 use tokio::time::Instant;
 
@@ -22,16 +21,10 @@ use crate::steps::proposer::Round;
 use crate::steps::standby::Standby;
 use crate::steps::tally::{RefusalClaim, StepTally};
 
-/// How long a step that names an older settings version waits for its quorum, before it is proposed
-/// with its earlier votes or withdrawn.
-const OUTDATED_STEP_TIMEOUT: Duration = Duration::from_secs(1);
-
 /// What the voters are asked for. Only the first round of votes uses `outputs` and `standby`.
 pub(super) struct VoteRequest {
     pub step: Arc<SignedStep>,
     pub statements: Arc<Vec<Vote>>,
-    /// K votes on `step`, once an amendment has overtaken it.
-    pub earlier_votes: Vec<Vote>,
     pub outputs: BTreeMap<VoterIndex, OutputRequest>,
     pub standby: Standby,
 }
@@ -42,7 +35,6 @@ impl VoteRequest {
         Self {
             step,
             statements,
-            earlier_votes: Vec::new(),
             outputs: BTreeMap::new(),
             standby: Standby::default(),
         }
@@ -65,21 +57,13 @@ impl StepDriver {
             match round {
                 Round::Promise => match self.obtain_promises(&[]).await {
                     Err(ClientError::Unavailable(_)) => {}
-                    Ok(()) if Box::pin(self.withdraw_outdated_step(&request.step.step)).await => {
-                        break;
-                    }
                     result => result?,
                 },
                 Round::Accept(epoch, promises) => {
                     Box::pin(self.collect_acceptances(&request.step.step, epoch, promises)).await?;
                 }
                 Round::Vote(decision) => {
-                    let (client, step) = (self.client.clone(), request.step.clone());
-                    let votes = tokio::select! {
-                        biased;
-                        votes = self.collect_votes(&mut request, decision, state) => votes?,
-                        never = client.renew_write_off_charges(&step.step) => match never {},
-                    };
+                    let votes = self.collect_votes(&mut request, decision, state).await?;
                     if let Some(votes) = votes {
                         return Ok(votes);
                     }
@@ -89,27 +73,7 @@ impl StepDriver {
         Err(ClientError::Superseded)
     }
 
-    /// Tells whether an amendment has followed the settings version that `step` names.
-    fn is_outdated(&self, step: &Step) -> bool {
-        step.header.settings_version < self.client.get_settings().version
-    }
-
-    /// Drops `step` if an amendment has made it invalid, and the promises allow any other.
-    async fn withdraw_outdated_step(&self, step: &Step) -> bool {
-        let is_withdrawn = self.is_outdated(step)
-            && self.proposer.allows_any_step(step.header.sequence)
-            && self.is_still_valid(step).await == Ok(false);
-        if is_withdrawn {
-            let mut data = self.entry.data.lock();
-            data.pending_steps
-                .retain(|pending| pending.header != step.header);
-            // A voter that is locked on `step` keeps it until another step is certified.
-            data.has_own_step = false;
-        }
-        is_withdrawn
-    }
-
-    /// Returns `None` if the step turns out to need a `decision`, or its earlier votes.
+    /// Returns `None` if the step turns out to need a `decision`.
     async fn collect_votes(
         &mut self,
         request: &mut VoteRequest,
@@ -123,7 +87,6 @@ impl StepDriver {
             step: step.clone(),
             outputs: request.outputs.remove(&voter),
             statements: request.statements.clone(),
-            earlier_votes: request.earlier_votes.clone(),
             decision: decision.clone(),
         };
         let mut tally = StepTally::new(cluster, header, standby);
@@ -133,7 +96,6 @@ impl StepDriver {
         let mut exchange = Exchange::start_each(client, asked, build_request);
         let mut locked = LockedOutputs::new(tally.get_digest());
         let mut budget_statements = StatementTally::from_step(cluster, &step.step, state);
-        let mut outdated_at = None;
         while !tally.has_quorum() {
             let (vote_count, wake_time) = (
                 tally.count_awaited_votes(),
@@ -173,27 +135,6 @@ impl StepDriver {
             let sequence = certified.map(|certified| certified.state.sequence);
             let result = tally.check_certifiable(sequence, has_close_request);
             let is_refused = matches!(result, Err(ClientError::Refused(Refusal::Policy(_))));
-            if is_refused && outdated_at.is_none() {
-                // The voters can have an amendment before the client. Without an answer, the refusal stands.
-                Box::pin(client.refresh_settings()).await.ok();
-            }
-            if (is_refused || result.is_ok())
-                && !tally.has_quorum()
-                && request.earlier_votes.is_empty()
-                && self.is_outdated(&step.step)
-            {
-                if outdated_at.get_or_insert_with(Instant::now).elapsed() < OUTDATED_STEP_TIMEOUT {
-                    continue;
-                }
-                if tally.count_votes() >= client.get_signer_count() {
-                    request.earlier_votes = tally.into_certificate().votes;
-                    return Ok(None);
-                }
-                if decision.is_none() {
-                    self.proposer.reset_phase();
-                    return Ok(None);
-                }
-            }
             if decision.is_none() && is_refused {
                 self.proposer.record_refusal();
                 self.entry.data.lock().has_own_step = false;

@@ -7,14 +7,62 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::ledger_views::LinkVerifier;
 use crate::links::exchange::Exchange;
 use crate::refusals::Refusals;
 use crate::steps::driver::StepDriver;
 use crate::vote_collector::VoteCollector;
 
 impl StepDriver {
+    /// Appends an update quorum's checks to a new `step`. Returns [`ClientError::Superseded`] if they are
+    /// missing after an amendment. No error leaves a voter locked.
+    pub(super) async fn attach_checks(
+        &self,
+        step: &mut Step,
+        verifier: LinkVerifier,
+    ) -> Result<()> {
+        let error = match self.collect_checks(step).await {
+            Ok(votes) => {
+                step.attach_checks(votes);
+                return Ok(step.check_size()?);
+            }
+            Err(error @ (ClientError::Refused(_) | ClientError::Unavailable(_))) => error,
+            Err(error) => return Err(error),
+        };
+        if matches!(error, ClientError::Refused(_)) {
+            // The voters can have an amendment before the client. Without an answer, the refusal stands.
+            Box::pin(self.client.refresh_settings()).await.ok();
+        }
+        let is_fail_back =
+            |operation: &Operation| matches!(operation, Operation::UnrouteHtlc { .. });
+        Err(
+            if step.header.settings_version < self.client.get_settings().version {
+                ClientError::Superseded
+            } else if verifier == LinkVerifier::Voters {
+                // Their views stand in for the client's, so their refusal is its rejection.
+                self.entry.data.lock().links_refused_at = Some(Instant::now());
+                ClientError::Rejected(Missing::Ledger.into())
+            } else if let ClientError::Refused(refusal) = &error
+                && step.operations.iter().any(is_fail_back)
+            {
+                // The voters have a block before the client. A lasting refusal would fail the channel.
+                ClientError::from_unavailable(refusal)
+            } else {
+                error
+            },
+        )
+    }
+
     /// Returns the signatures of an update quorum on the [`StepCheck`] of `step`.
-    pub(super) async fn collect_checks(&self, step: &Step) -> Result<Vec<Vote>> {
+    async fn collect_checks(&self, step: &Step) -> Result<Vec<Vote>> {
+        tokio::select! {
+            biased;
+            result = self.request_checks(step) => result,
+            never = self.client.renew_write_off_charges(step) => match never {},
+        }
+    }
+
+    async fn request_checks(&self, step: &Step) -> Result<Vec<Vote>> {
         let (client, cluster) = (&self.client, self.client.cluster());
         let request = Request::CheckStep(Arc::new(step.clone()));
         let mut exchange = Exchange::start(client, client.list_voters(), request);
@@ -42,18 +90,6 @@ impl StepDriver {
         Ok(votes.into_votes())
     }
 
-    /// Has the voters' ledger views check a new `step` in place of the client's. Their refusal is the
-    /// client's rejection, so it fails no channel.
-    pub(super) async fn check_links_at_voters(&self, step: &Step) -> Result<()> {
-        match self.collect_checks(step).await {
-            Err(ClientError::Refused(_) | ClientError::Unavailable(_)) => {
-                self.entry.data.lock().links_refused_at = Some(Instant::now());
-                Err(ClientError::Rejected(Missing::Ledger.into()))
-            }
-            result => result.map(drop),
-        }
-    }
-
     /// Tells whether to finish an earlier process's `step` that the promises do not require. Keys,
     /// other slots and the ledger may have changed since, and a decided step cannot be withdrawn.
     pub(super) async fn is_still_valid(&self, step: &Step) -> Result<bool> {
@@ -77,11 +113,7 @@ impl StepDriver {
         if lacks_checks || self.client.has_expired_route(step) {
             return Ok(false);
         }
-        tokio::select! {
-            biased;
-            result = self.collect_checks(step) => result.map(|_| true),
-            never = self.client.renew_write_off_charges(step) => match never {},
-        }
+        self.collect_checks(step).await.map(|_| true)
     }
 }
 

@@ -122,13 +122,12 @@ impl StepDriver {
             Ok::<_, ClientError>((step, transition, verifier))
         });
         let (mut step, mut transition, verifier) = transition.await?;
-        if needs_attached_checks(&step.operations) {
-            let votes = Box::pin(self.collect_checks(&step)).await?;
-            step.attach_checks(votes);
-            step.check_size()?;
-            (step, transition) = Box::pin(self.validate_step(step)).await?;
-        } else if verifier == LinkVerifier::Voters {
-            Box::pin(self.check_links_at_voters(&step)).await?;
+        if transition.has_volatile_links()
+            || needs_attached_checks(&step.operations)
+            || verifier == LinkVerifier::Voters
+        {
+            Box::pin(self.attach_checks(&mut step, verifier)).await?;
+            transition.header = step.header;
         }
         tracing::trace!(slot, "logging a step");
         let job_count = is_signing
@@ -170,7 +169,6 @@ impl StepDriver {
         let request = VoteRequest {
             step,
             statements,
-            earlier_votes: Vec::new(),
             outputs,
             standby,
         };

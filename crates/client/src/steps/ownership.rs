@@ -94,20 +94,6 @@ impl Client {
 }
 
 impl StepDriver {
-    /// Takes the ownership with a step without effect, if voters may refuse a channel's `operations`.
-    /// As the first step after the promises, these would get a decision, which cannot be withdrawn.
-    pub(super) async fn avoid_decision(&mut self, operations: &[Operation]) -> Result<()> {
-        let is_volatile = (self.client.get_state(self.slot))
-            .is_some_and(|state| state.channel.is_some())
-            && (self.client.dry_run(self.slot, operations))
-                .is_ok_and(|transition| transition.has_volatile_links());
-        if !is_volatile {
-            return Ok(());
-        }
-        self.entry.data.lock().has_own_step = false;
-        self.run_ownership_step().await
-    }
-
     pub(super) async fn run_ownership_step(&mut self) -> Result<()> {
         self.finish_pending_steps().await?;
         let Some(operation) = self.client.plan_ownership_step(self.slot) else {

@@ -116,7 +116,6 @@ impl StepDriver {
             step: step.clone(),
             outputs: None,
             statements,
-            earlier_votes: Vec::new(),
             decision: None,
         };
         let mut exchange = Exchange::start(client, client.list_voters(), request);

@@ -57,9 +57,9 @@ impl Client {
     /// Checks, logs and certifies a step, and starts to collect its outputs.
     ///
     /// Steps on one slot run in the order of the calls. The call waits through the loss of a quorum,
-    /// and a logged step continues if the future is dropped. One that an amendment has made invalid is
-    /// withdrawn with [`ClientError::Superseded`] if a promise quorum has not voted for it. On that
-    /// condition, the next call also withdraws a step that the voters have refused.
+    /// and a logged step continues if the future is dropped. A step that an amendment or a block can
+    /// invalidate is logged only with an update quorum's checks, and then stays valid. If the voters refuse
+    /// another, the next call withdraws it, provided that a promise quorum has not voted for it.
     pub async fn submit(&self, request: StepRequest) -> Result<CertifiedStep> {
         self.submit_with(request, PeerCheck::BeforeProposal).await
     }
@@ -110,9 +110,6 @@ impl Client {
             {
                 Box::pin(driver.run_ownership_step()).await?;
                 return Err(ClientError::Superseded);
-            }
-            if driver.proposer.allows_any_step(driver.get_step_count()) {
-                Box::pin(driver.avoid_decision(&request.operations)).await?;
             }
             let step = driver.run_step_with(request, peer_check).await?;
             client.record_step(step.state.slot, &step.effects, submitted_at.elapsed());

@@ -153,10 +153,6 @@ impl<'a> StepTally<'a> {
         }
     }
 
-    pub fn count_votes(&self) -> usize {
-        self.votes.count_votes()
-    }
-
     pub fn has_quorum(&self) -> bool {
         self.votes.has_quorum()
     }

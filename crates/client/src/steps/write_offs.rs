@@ -1,7 +1,4 @@
-//! Keeps the charges of a pending step's write-offs valid.
-//!
-//! Voters vote on a write-off only while its charge is valid, and a logged step is never abandoned.
-//! Without a renewal, an outage that outlasts the charge would stall the step's slot.
+//! Keeps the charges of a step's write-offs valid while the voters check it.
 
 use std::convert::Infallible;
 use std::time::Duration;

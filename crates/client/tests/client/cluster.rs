@@ -72,6 +72,7 @@ pub struct Host {
     pub transfer_time_s: u64,
     pub hook: Option<Hook>,
     pub drops_requests: bool,
+    pub drops_proposals: bool,
     pub drops_statement_copies: bool,
     /// The requests for signature shares that the voter has received.
     pub signing_count: usize,
@@ -134,7 +135,10 @@ impl Host {
         ledger: &TestLedger,
     ) -> Option<Response> {
         let is_statement_copy = matches!(request, Request::RecordOfferStatements { .. });
-        if self.drops_requests || (self.drops_statement_copies && is_statement_copy) {
+        if self.drops_requests
+            || (self.drops_proposals && matches!(request, Request::Propose { .. }))
+            || (self.drops_statement_copies && is_statement_copy)
+        {
             return None;
         }
         self.signing_count += usize::from(match &request {
@@ -236,6 +240,7 @@ impl TestCluster {
                 transfer_time_s: 0,
                 hook: None,
                 drops_requests: false,
+                drops_proposals: false,
                 drops_statement_copies: false,
                 signing_count: 0,
             };

@@ -469,7 +469,6 @@ async fn split_vote_without_a_proposal_refuses_the_step() {
             step: Arc::new(SignedStep { step, signature }),
             outputs: None,
             statements: Arc::default(),
-            earlier_votes: Vec::new(),
             decision: None,
         };
         channel.client.request(voter, request).await.unwrap();
@@ -541,10 +540,14 @@ async fn check_write_off_after_an_outage(voters: &[u8]) {
         Operation::BarRoutes { htlc_id },
     ];
     let request = build_request(slot, operations);
-    crash_during_step(&cluster, &channel.client, request, voters).await;
+    (0..7).for_each(|voter| cluster.lock_host(voter).drops_proposals = !voters.contains(&voter));
+    (timeout(Duration::from_secs(1), channel.client.submit(request)).await).unwrap_err();
+    channel.client.shut_down().await;
 
-    (0..7).for_each(|voter| cluster.lock_host(voter).now_s += 20 * 60);
-    set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
+    for voter in 0..7 {
+        let mut host = cluster.lock_host(voter);
+        (host.now_s, host.drops_proposals) = (host.now_s + 20 * 60, false);
+    }
     let client = cluster.start_node(&log).await;
     let resumed = timeout(Duration::from_secs(600), client.resume_slot(slot)).await;
     let state = resumed.expect("no certificate after 600 s").unwrap().state;

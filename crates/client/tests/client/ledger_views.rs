@@ -9,7 +9,7 @@ use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::{
-    ChargeSubject, Evidence, Missing, Operation, Refusal, Request, Route, Rule, Source, Update,
+    ChargeSubject, Evidence, Missing, Operation, Request, Route, Rule, Source, Update,
 };
 
 use crate::channel::TestChannel;
@@ -126,13 +126,13 @@ async fn submit_refused_fail_back(cluster: &TestCluster, channel: &TestChannel) 
     confirm_preimage(cluster, channel);
     let result = remove_route(channel, Evidence::Certified).await;
     assert!(
-        matches!(&result, Err(ClientError::Refused(Refusal::Policy(violation))) if violation.rule == Rule::FailBack),
+        matches!(&result, Err(ClientError::Unavailable(reason)) if reason.contains(Rule::FailBack.name())),
         "{result:?}"
     );
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_fail_back_is_withdrawn_each_time() {
+async fn refused_fail_back_blocks_no_later_step() {
     for witness_count in [0, 2] {
         let cluster = TestCluster::new(witness_count);
         let (channel, _) = start_with_route(&cluster).await;
@@ -142,9 +142,6 @@ async fn refused_fail_back_is_withdrawn_each_time() {
             .unwrap();
         for _ in 0..2 {
             submit_refused_fail_back(&cluster, &channel).await;
-            // The repetition must not get a decision, which could not be withdrawn.
-            let result = remove_route(&channel, Evidence::Certified).await;
-            assert_eq!(result, Err(ClientError::Superseded));
         }
         let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
         assert_eq!(resumed.state.list_routes().count(), 1);
@@ -152,9 +149,9 @@ async fn refused_fail_back_is_withdrawn_each_time() {
     }
 }
 
-/// A slot's first step in a process gets a decision before any voter checks it.
+/// A slot's first step in a process gets a decision, which cannot be withdrawn.
 #[tokio::test(start_paused = true)]
-async fn refused_fail_back_with_a_decision_is_withdrawn() {
+async fn refused_fail_back_gets_no_decision() {
     let cluster = TestCluster::new(2);
     let (mut channel, ledger) = start_with_route(&cluster).await;
     channel
@@ -174,26 +171,25 @@ async fn refused_fail_back_with_a_decision_is_withdrawn() {
     channel.revoke_local().await.unwrap();
 }
 
-/// An open bug: an earlier process's step passes its check, and turns invalid as it gets its decision.
+/// An earlier process's step passes its check, and turns invalid as it gets its decision.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the decided step blocks its slot: Refused")]
-async fn resumed_fail_back_that_turns_invalid_after_its_check_is_withdrawn() {
+async fn resumed_fail_back_that_turns_invalid_after_its_check_is_finished() {
     let cluster = TestCluster::new(2);
     let (channel, ledger) = start_with_route(&cluster).await;
     let cancellation = vec![Operation::CancelTicket(TICKET)];
     channel.submit(cancellation, None).await.unwrap();
     // Every voter gets the certificate. The clock is simulated.
     tokio::time::sleep(Duration::from_secs(1)).await;
-    (2..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    (2..7).for_each(|voter| cluster.lock_host(voter).drops_proposals = true);
     let fail_back = remove_route(&channel, Evidence::Certified);
-    (tokio::time::timeout(Duration::from_millis(100), fail_back).await).unwrap_err();
+    (tokio::time::timeout(Duration::from_secs(1), fail_back).await).unwrap_err();
     channel.client.shut_down().await;
 
     confirm_preimage(&cluster, &channel);
     let spends = std::mem::take(&mut *cluster.ledger.spends.lock());
     for voter in 0..7 {
         let (voters_ledger, spends) = (cluster.ledger.clone(), spends.clone());
-        cluster.lock_host(voter).drops_requests = false;
+        cluster.lock_host(voter).drops_proposals = false;
         cluster.set_hook(voter, move |request, response| {
             if matches!(request, Request::AcceptStep(_)) {
                 voters_ledger.spends.lock().clone_from(&spends);
@@ -205,7 +201,7 @@ async fn resumed_fail_back_that_turns_invalid_after_its_check_is_withdrawn() {
     options.ledger = ledger;
     let client = cluster.start_client(options).await;
     wait_until(|| client.is_available()).await;
-    client.resume_slot(channel.slot).await.ok();
     let resumed = client.resume_slot(channel.slot).await;
-    resumed.expect("the decided step blocks its slot");
+    let state = resumed.expect("the decided step blocks its slot").state;
+    assert_eq!(state.list_routes().count(), 0);
 }

@@ -5,19 +5,19 @@ use std::time::Duration;
 
 use lnquorum_client::ClientError;
 use lnquorum_protocol::{
-    AMENDMENT_GRACE_PERIOD_S, Act, ChargeSubject, CoordinatorSignature, Evidence, Limits,
-    Operation, Request, Response, Route, Settings, SignedStep, Source, Step, Update, Vote,
+    Act, ChargeSubject, CoordinatorSignature, Evidence, Limits, Operation, Refusal, Request,
+    Response, Route, Settings, SignedStep, Source, Step, Update,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::channel::{TestChannel, start_with_channel};
 use crate::cluster::{HEIGHT, NOW_S, TestCluster};
 
-/// Submits `operations` under version 0, when all but `vote_count` voters have version 1.
+/// Submits `operations` under version 0, when all but `lagging_count` voters have version 1.
 async fn submit_during_amendment(
     cluster: &TestCluster,
     channel: &TestChannel,
-    vote_count: u8,
+    lagging_count: u8,
     operations: Vec<Operation>,
     change_limits: impl FnOnce(&mut Limits),
 ) -> Result<(), ClientError> {
@@ -28,7 +28,8 @@ async fn submit_during_amendment(
     };
     change_limits(&mut settings.limits);
     let approval = cluster.approve_act(Act::Amend(settings));
-    (vote_count..voter_count).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+    (lagging_count..voter_count)
+        .for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
     let result = timeout(Duration::from_secs(600), channel.submit(operations, None)).await;
     sleep(Duration::from_secs(5)).await;
     assert!((0..voter_count).all(|voter| cluster.get_settings_version(voter) == 1));
@@ -38,57 +39,42 @@ async fn submit_during_amendment(
 async fn amend_during_fee_update(
     cluster: &TestCluster,
     channel: &TestChannel,
-    vote_count: u8,
+    lagging_count: u8,
 ) -> Result<(), ClientError> {
     let feerate_per_kw = 600;
     let hold = channel.build_hold_with(&[], vec![Update::Fee { feerate_per_kw }]);
-    submit_during_amendment(cluster, channel, vote_count, vec![hold], |limits| {
+    submit_during_amendment(cluster, channel, lagging_count, vec![hold], |limits| {
         limits.min_feerate_per_kw = feerate_per_kw + 1
     })
     .await
 }
 
 #[tokio::test(start_paused = true)]
-async fn outdated_step_with_k_votes_is_certified() {
-    for witness_count in [0, 2] {
-        let (cluster, _, channel) = start_with_channel(witness_count).await;
-        assert_eq!(amend_during_fee_update(&cluster, &channel, 3).await, Ok(()));
-        channel.revoke_local().await.unwrap();
-        channel.run_update().await;
-    }
-}
-
-async fn check_withdrawal(witness_count: usize, vote_count: u8) {
-    let (cluster, _, channel) = start_with_channel(witness_count).await;
-    let result = amend_during_fee_update(&cluster, &channel, vote_count).await;
-    assert_eq!(result, Err(ClientError::Superseded));
-    let state = (channel.client.resume_slot(channel.slot).await.unwrap()).state;
-    assert_eq!(state.get_channel().unwrap().fee_updates, []);
+async fn step_that_an_update_quorum_has_checked_is_certified() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    assert_eq!(amend_during_fee_update(&cluster, &channel, 5).await, Ok(()));
+    channel.revoke_local().await.unwrap();
     channel.run_update().await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn outdated_step_that_an_update_quorum_lacks_is_withdrawn() {
-    for (witness_count, vote_count) in [(0, 0), (2, 0), (2, 1), (2, 2)] {
-        check_withdrawal(witness_count, vote_count).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn outdated_step_with_one_vote_is_withdrawn_without_witnesses() {
-    check_withdrawal(0, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn outdated_step_with_two_votes_is_withdrawn_with_fewer_witnesses() {
-    for witness_count in [0, 1] {
-        check_withdrawal(witness_count, 2).await;
+async fn step_that_an_amendment_overtakes_before_its_checks_locks_no_voter() {
+    for (witness_count, lagging_count) in [(0, 0), (0, 2), (0, 4), (1, 3), (2, 0), (2, 2), (2, 4)] {
+        let (cluster, _, channel) = start_with_channel(witness_count).await;
+        let result = amend_during_fee_update(&cluster, &channel, lagging_count).await;
+        assert_eq!(
+            result,
+            Err(ClientError::Superseded),
+            "{witness_count}, {lagging_count}"
+        );
+        assert!((0..5).all(|voter| cluster.read_record(voter, channel.slot).pending.is_empty()));
+        channel.run_update().await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn write_off_in_flight_blocks_no_channel_after_a_lower_limit_or_a_move() {
-    for (vote_count, expected) in [(2, Err(ClientError::Superseded)), (3, Ok(()))] {
+    for (lagging_count, expected) in [(2, Err(ClientError::Superseded)), (5, Ok(()))] {
         for moves_table in [false, true] {
             let (cluster, _, channel) = start_with_channel(2).await;
             let (slot, htlc_id, amount_msat) = (channel.slot, 0, 2_000_000);
@@ -123,8 +109,13 @@ async fn write_off_in_flight_blocks_no_channel_after_a_lower_limit_or_a_move() {
                     limits.allowance_slot = table_slot;
                 }
             };
-            let result =
-                submit_during_amendment(&cluster, &channel, vote_count, operations, change_limits);
+            let result = submit_during_amendment(
+                &cluster,
+                &channel,
+                lagging_count,
+                operations,
+                change_limits,
+            );
             assert_eq!(result.await, expected);
             let state = channel.client.resume_slot(slot).await.unwrap().state;
             assert_eq!(state.list_routes().count(), usize::from(expected.is_err()));
@@ -145,212 +136,87 @@ fn build_outdated_step(
         .dry_run(channel.slot, &operations)
         .unwrap()
         .header;
-    let signature = CoordinatorSignature {
-        key: cluster.node_key.public_identity(),
-        attestation: cluster
-            .node_key
-            .attest(&cluster.cluster.hash_request(&header)),
-    };
-    let step = Step { header, operations };
     let mut settings = cluster.cluster.manifest().settings.clone();
     settings.version = 1;
     settings.limits.min_feerate_per_kw = feerate_per_kw + 1;
-    (Arc::new(SignedStep { step, signature }), settings)
+    (sign_step(cluster, Step { header, operations }), settings)
 }
 
-async fn request_vote(
-    channel: &TestChannel,
-    voter: u8,
-    step: &Arc<SignedStep>,
-    earlier_votes: &[Vote],
-) -> Option<Vote> {
-    let request = Request::Propose {
-        step: step.clone(),
-        outputs: None,
-        statements: Arc::default(),
-        earlier_votes: earlier_votes.to_vec(),
-        decision: None,
+fn sign_step(cluster: &TestCluster, step: Step) -> Arc<SignedStep> {
+    let signature = CoordinatorSignature {
+        key: cluster.node_key.public_identity(),
+        attestation: (cluster.node_key).attest(&cluster.cluster.hash_request(&step.header)),
     };
-    match channel.client.request(voter, request).await {
-        Ok(Response::StepVote(response)) => Some(response.vote),
-        _ => None,
-    }
+    Arc::new(SignedStep { step, signature })
 }
 
+/// Voters 0 and 1 are byzantine: they acknowledge the amendment, and also sign under version 0.
 #[tokio::test(start_paused = true)]
-async fn restarted_voter_repeats_its_own_vote_but_trusts_no_reported_lock() {
+async fn two_honest_voters_without_an_amendment_restore_no_older_limit() {
     let (cluster, _, channel) = start_with_channel(2).await;
     sleep(Duration::from_secs(1)).await;
-    let (step, settings) = build_outdated_step(&cluster, &channel);
-    request_vote(&channel, 0, &step, &[]).await.unwrap();
-    // After the amendment, one report would not suffice for the lock.
-    restart_with_report(&cluster, &channel, 1).await;
+    let (signed, settings) = build_outdated_step(&cluster, &channel);
     let approval = cluster.approve_act(Act::Amend(settings));
-    (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
-    for (voter, has_voted) in [(0, true), (1, false)] {
-        cluster.crash_voter(voter, true);
-        cluster.relay_report(1 - voter, voter);
-        cluster.connect_node(&channel.client, voter);
-        sleep(Duration::from_secs(5)).await;
-        assert_eq!(cluster.read_record(voter, channel.slot).pending.len(), 1);
-        let vote = request_vote(&channel, voter, &step, &[]).await;
-        assert_eq!(vote.is_some(), has_voted, "voter {voter}");
+    (4..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+    let mut checks = Vec::new();
+    for voter in (0..7).rev() {
+        let request = Request::CheckStep(Arc::new(signed.step.clone()));
+        if let Ok(Response::StepCheck(vote)) = channel.client.request(voter, request).await {
+            checks.insert(0, vote);
+        }
+    }
+    assert_eq!(checks.len(), 4);
+    let mut step = signed.step.clone();
+    step.attach_checks(checks);
+    for step in [signed, sign_step(&cluster, step)] {
+        let request = Request::Propose {
+            step,
+            outputs: None,
+            statements: Arc::default(),
+            decision: None,
+        };
+        let response = channel.client.request(4, request).await;
+        assert!(
+            matches!(&response, Ok(Response::Refused(Refusal::Policy(_)))),
+            "{response:?}"
+        );
     }
 }
 
-/// Voters 0 and 1 are byzantine: they acknowledge the amendment, and also vote under version 0.
-/// `approval submit` succeeds at the end of the grace period.
+/// `vote_count` voters get a fee update before its node stops. Restarts spread it to the others, and an
+/// amendment forbids it, before or after them.
 #[tokio::test(start_paused = true)]
-async fn one_honest_voter_without_an_amendment_restores_no_older_limit() {
-    let (cluster, _, channel) = start_with_channel(2).await;
-    sleep(Duration::from_secs(1)).await;
-    let (step, settings) = build_outdated_step(&cluster, &channel);
-    let mut votes = Vec::new();
-    for voter in 0..2 {
-        votes.push(request_vote(&channel, voter, &step, &[]).await.unwrap());
-    }
-    let approval = cluster.approve_act(Act::Amend(settings));
-    for voter in [0, 1, 4, 5, 6] {
-        cluster.submit_approval_at(voter, &approval, NOW_S - AMENDMENT_GRACE_PERIOD_S);
-    }
-    votes.push(request_vote(&channel, 2, &step, &[]).await.unwrap());
-    assert!(
-        request_vote(&channel, 4, &step, &votes[..2])
-            .await
-            .is_none()
-    );
-    let vote = request_vote(&channel, 4, &step, &votes).await;
-    assert!(
-        vote.is_none(),
-        "voter 4 voted under the limits of version 0"
-    );
-}
-
-/// Returns a step of version 0 with the votes of voters 0 to 2. Version 1 is not recorded yet.
-async fn collect_earlier_votes(
-    cluster: &TestCluster,
-    channel: &TestChannel,
-) -> (Arc<SignedStep>, Settings, Vec<Vote>) {
-    sleep(Duration::from_secs(1)).await;
-    let (step, settings) = build_outdated_step(cluster, channel);
-    let mut votes = Vec::new();
-    for voter in 0..3 {
-        votes.push(request_vote(channel, voter, &step, &[]).await.unwrap());
-    }
-    (step, settings, votes)
-}
-
-#[tokio::test(start_paused = true)]
-async fn grace_period_is_not_renewed_by_a_repetition_a_later_amendment_or_a_restart() {
-    let (cluster, _, channel) = start_with_channel(2).await;
-    let (step, settings, votes) = collect_earlier_votes(&cluster, &channel).await;
-    let later = cluster.approve_act(Act::Amend(Settings {
-        version: 2,
-        ..settings.clone()
-    }));
-    let approval = cluster.approve_act(Act::Amend(settings));
-    let expired_s = NOW_S - AMENDMENT_GRACE_PERIOD_S;
-    cluster.submit_approval_at(3, &approval, expired_s + 1);
-    for (vote_count, is_accepted) in [(2, false), (3, true)] {
-        let vote = request_vote(&channel, 3, &step, &votes[..vote_count]).await;
-        assert_eq!(vote.is_some(), is_accepted, "{vote_count} earlier votes");
-    }
-    for voter in 4..7 {
-        cluster.submit_approval_at(voter, &approval, expired_s);
-    }
-    cluster.submit_approval_at(4, &approval, NOW_S);
-    cluster.submit_approval_at(5, &later, NOW_S);
-    cluster.crash_voter(6, true);
-    cluster.connect_node(&channel.client, 6);
-    sleep(Duration::from_secs(5)).await;
-    let is_started = matches!(
-        channel.client.request(6, Request::GetStatus).await,
-        Ok(Response::Status(status)) if status.reporters.is_none()
-    );
-    assert!(is_started);
-    for voter in 4..7 {
-        let vote = request_vote(&channel, voter, &step, &votes).await;
-        assert!(vote.is_none(), "voter {voter}");
-    }
-}
-
-/// An open limit: the step may be certified with two hidden votes, so it cannot be withdrawn. Its
-/// messages are also those of `one_honest_voter_without_an_amendment_restores_no_older_limit`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the step with K votes blocks its slot: Refused")]
-async fn outdated_step_with_k_votes_blocks_no_slot_after_the_grace_period() {
-    let (cluster, _, channel) = start_with_channel(2).await;
-    let (_, settings, _) = collect_earlier_votes(&cluster, &channel).await;
-    channel.client.shut_down().await;
-    let approval = cluster.approve_act(Act::Amend(settings));
-    for voter in 0..7 {
-        cluster.submit_approval_at(voter, &approval, NOW_S - AMENDMENT_GRACE_PERIOD_S);
-    }
-    let client = cluster.start_node(&Arc::default()).await;
-    client.resume_slot(channel.slot).await.ok();
-    let resumed = client.resume_slot(channel.slot).await;
-    resumed.expect("the step with K votes blocks its slot");
-}
-
-/// Restarts `voter`, which reads the report of voter 0 first.
-async fn restart_with_report(cluster: &TestCluster, channel: &TestChannel, voter: u8) {
-    cluster.crash_voter(voter, true);
-    cluster.relay_report(0, voter);
-    cluster.connect_node(&channel.client, voter);
-    sleep(Duration::from_secs(5)).await;
-}
-
-/// Voter 0 votes for a step, the other devices restart, and an amendment forbids the step.
-async fn check_withdrawal_after_restarts(is_amended_first: bool) {
-    let (cluster, _, channel) = start_with_channel(2).await;
-    sleep(Duration::from_secs(1)).await;
-    let (step, settings) = build_outdated_step(&cluster, &channel);
-    request_vote(&channel, 0, &step, &[]).await.unwrap();
-    let approval = cluster.approve_act(Act::Amend(settings));
-    let amend = || (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
-    if is_amended_first {
-        amend();
-    }
-    for voter in 1..5 {
-        restart_with_report(&cluster, &channel, voter).await;
-    }
-    amend();
-    channel.client.shut_down().await;
-    let client = cluster.start_node(&Arc::default()).await;
-    client.resume_slot(channel.slot).await.ok();
-    let resumed = client.take_ownership(channel.slot).await;
-    let state = resumed
-        .expect("the step with one vote blocks its slot")
-        .state;
-    assert_eq!(state.get_channel().unwrap().fee_updates, []);
-    TestChannel { client, ..channel }.run_update().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn outdated_step_with_one_vote_is_withdrawn_after_restarts() {
-    check_withdrawal_after_restarts(true).await;
-}
-
-/// An open bug: a promise does not tell an adopted lock from a vote.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the step with one vote blocks its slot: Refused")]
-async fn step_that_restarts_have_spread_before_an_amendment_is_withdrawn() {
-    check_withdrawal_after_restarts(false).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn outdated_step_is_adopted_by_a_wiped_voter_or_from_k_reports() {
-    for (vote_count, keeps_disk) in [(1, false), (3, true)] {
+async fn step_in_flight_survives_an_amendment_restarts_and_a_failover() {
+    for (vote_count, is_amended_first) in [(1, false), (1, true), (3, true), (4, false)] {
         let (cluster, _, channel) = start_with_channel(2).await;
         sleep(Duration::from_secs(1)).await;
-        let (step, settings) = build_outdated_step(&cluster, &channel);
-        for voter in 0..vote_count {
-            request_vote(&channel, voter, &step, &[]).await.unwrap();
-        }
+        let (signed, settings) = build_outdated_step(&cluster, &channel);
+        (vote_count..7).for_each(|voter| cluster.lock_host(voter).drops_proposals = true);
+        let submission = channel.submit(signed.step.operations.clone(), None);
+        timeout(Duration::from_secs(2), submission)
+            .await
+            .unwrap_err();
         let approval = cluster.approve_act(Act::Amend(settings));
-        (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
-        cluster.crash_voter(4, keeps_disk);
-        (0..4).for_each(|reporter| cluster.relay_report(reporter, 4));
-        assert_eq!(cluster.read_record(4, channel.slot).pending.len(), 1);
+        let amend = || (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+        if is_amended_first {
+            amend();
+        }
+        for voter in 1..7 {
+            cluster.crash_voter(voter, true);
+            cluster.relay_report(0, voter);
+            cluster.connect_node(&channel.client, voter);
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(cluster.read_record(voter, channel.slot).pending.len(), 1);
+        }
+        amend();
+        channel.client.shut_down().await;
+        (0..7).for_each(|voter| cluster.lock_host(voter).drops_proposals = false);
+        let client = cluster.start_node(&Arc::default()).await;
+        let resumed = client.resume_slot(channel.slot).await;
+        let state = resumed.expect("the step blocks its slot").state;
+        assert_eq!(state.get_channel().unwrap().fee_updates.len(), 1);
+        let channel = TestChannel { client, ..channel };
+        channel.revoke_local().await.unwrap();
+        channel.run_update().await;
     }
 }

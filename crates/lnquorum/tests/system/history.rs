@@ -338,7 +338,6 @@ fn archived_state_is_still_reported_and_its_slot_stays_used() {
             step: first_step.signed.clone(),
             outputs: None,
             statements: Default::default(),
-            earlier_votes: Vec::new(),
             decision: None,
         };
         let Some(Response::Refused(Refusal::Superseded(actual))) =

@@ -35,6 +35,9 @@ pub struct Config {
     pub ticket_count: usize,
     /// Whether time passes and the outgoing channel can close.
     pub has_timeouts: bool,
+    /// Whether a step that removes a route or a preimage carries a quorum's checks, which lock nothing
+    /// and replace each voter's own.
+    pub has_attached_checks: bool,
     /// The rule violation to inject, if any.
     pub mutation: Option<Mutation>,
 }
@@ -64,6 +67,8 @@ pub enum Mutation {
 pub enum Action {
     /// An honest voter votes. The last vote of a quorum certifies the step, which no voter learns.
     Vote { voter: usize, step: Step },
+    /// An honest voter states that a step is valid.
+    Check { voter: usize, step: Step },
     /// An empty step supersedes an uncertified offer.
     SupersedeOffer,
     /// An honest device states that the forward passes its sign checks, and signs it.
@@ -112,6 +117,7 @@ impl stateright::Model for Config {
         let mut next = state.clone();
         match action {
             Action::Vote { voter, step } => self.record_vote(&mut next, voter, step)?,
+            Action::Check { voter, step } => self.record_check(&mut next, voter, step)?,
             Action::SupersedeOffer => next.drop_proposal(OUTGOING),
             Action::Sign { ticket, .. } => next.is_signed[ticket] = true,
             Action::CloseIncoming(output) | Action::SpendIncoming(output) => {

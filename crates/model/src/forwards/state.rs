@@ -14,6 +14,8 @@ pub struct State {
     pub(super) outgoing_history: Vec<[Forward; 2]>,
     /// The step of each channel that has votes, but too few.
     pub(super) proposals: [Option<Step>; 2],
+    /// Whether a quorum has checked each of those.
+    pub(super) is_checked: [bool; 2],
     /// Sorted, so that permutations are one state.
     pub(super) voters: Vec<Voter>,
     /// Whether K devices have signed each ticket's forward. Their statements never expire.
@@ -34,6 +36,8 @@ pub(super) struct Voter {
     pub state_indexes: [usize; 2],
     /// Whether it has voted for the step that follows that state.
     pub has_pending_step: [bool; 2],
+    /// Whether it has checked each channel's proposal, while a quorum has not.
+    pub has_checked: [bool; 2],
     /// Whether its ledger view has the close of either channel.
     pub has_seen_close: bool,
     /// Whether its ledger view has the peer's claim of a forward.
@@ -187,6 +191,7 @@ impl State {
             incoming_history: vec![IncomingHtlc::Routable { next_ticket: 0 }],
             outgoing_history: vec![[Forward::Unused; 2]],
             proposals: [None; 2],
+            is_checked: [false; 2],
             voters: vec![Voter::default(); honest_voter_count],
             is_signed: [false; 2],
             time: 0,
@@ -225,6 +230,7 @@ impl State {
 
     pub(super) fn certify_step(&mut self, step: Step) {
         self.proposals[step.get_channel()] = None;
+        self.is_checked[step.get_channel()] = false;
         match step.get_effect() {
             Effect::Incoming(htlc) => self.incoming_history.push(htlc),
             Effect::Outgoing(ticket, forward) => {

@@ -14,7 +14,14 @@ impl Config {
             state.proposals[step.get_channel()].is_none_or(|proposal| proposal == *step)
         });
         for (voter, record) in state.voters.iter().enumerate() {
-            actions.extend(steps.iter().map(|&step| Action::Vote { voter, step }));
+            actions.extend(
+                steps
+                    .iter()
+                    .map(|&step| match self.needs_checks(state, step) {
+                        true => Action::Check { voter, step },
+                        false => Action::Vote { voter, step },
+                    }),
+            );
             let tickets =
                 (0..self.ticket_count).filter(|&ticket| self.may_sign(state, record, ticket));
             actions.extend(tickets.map(|ticket| Action::Sign { voter, ticket }));
@@ -61,10 +68,21 @@ impl Config {
             && (state.time <= MAX_TIP_AGE || self.has_mutation(Mutation::NoTipAge))
     }
 
-    /// Gives voter `index` the step's parent, and the oldest state of the other channel with which
-    /// it votes. Returns `None` if it refuses with each.
-    pub(super) fn record_vote(&self, state: &mut State, index: usize, step: Step) -> Option<()> {
-        let (channel, before) = (step.get_channel(), state.voters[index]);
+    fn needs_checks(&self, state: &State, step: Step) -> bool {
+        self.has_attached_checks
+            && matches!(step, Step::Unroute { .. } | Step::ForgetPreimage { .. })
+            && !state.is_checked[step.get_channel()]
+    }
+
+    /// Returns voter `index` with the step's parent, and with the oldest state of the other channel with
+    /// which it accepts the step. Returns `None` if it refuses with each.
+    fn find_accepting_voter(&self, state: &State, index: usize, step: Step) -> Option<Voter> {
+        let (channel, mut before) = (step.get_channel(), state.voters[index]);
+        before.has_pending_step[channel] = state.has_voted(&before, channel);
+        before.state_indexes[channel] = state.get_last_index(channel);
+        if state.is_checked[channel] {
+            return Some(before);
+        }
         let other = 1 - channel;
         let adopt_state = |state_index| {
             let mut voter = before;
@@ -75,12 +93,33 @@ impl Config {
         let mut voter = (before.state_indexes[other]..=state.get_last_index(other))
             .map(adopt_state)
             .find(|voter| self.check_links(state, voter, step))?;
-        voter.state_indexes[channel] = state.get_last_index(channel);
-        voter.has_pending_step[channel] = true;
         if let Step::Unroute { evidence, .. } | Step::ForgetPreimage { evidence, .. } = step {
             voter.has_seen_close |= evidence == Evidence::Ledger;
         }
-        state.voters[index] = voter;
+        Some(voter)
+    }
+
+    /// The checks of a step that is never certified leave no record, so the model has none.
+    pub(super) fn record_check(&self, state: &mut State, index: usize, step: Step) -> Option<()> {
+        let channel = step.get_channel();
+        state.voters[index] = self.find_accepting_voter(state, index, step)?;
+        state.voters[index].has_checked[channel] = true;
+        state.proposals[channel] = Some(step);
+        let checks = state
+            .voters
+            .iter()
+            .filter(|voter| voter.has_checked[channel]);
+        if checks.count() == self.honest_quorum {
+            state.is_checked[channel] = true;
+            (state.voters.iter_mut()).for_each(|voter| voter.has_checked[channel] = false);
+        }
+        Some(())
+    }
+
+    pub(super) fn record_vote(&self, state: &mut State, index: usize, step: Step) -> Option<()> {
+        let channel = step.get_channel();
+        state.voters[index] = self.find_accepting_voter(state, index, step)?;
+        state.voters[index].has_pending_step[channel] = true;
         state.proposals[channel] = Some(step);
         let votes = state
             .voters

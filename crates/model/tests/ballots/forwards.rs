@@ -11,6 +11,7 @@ const FOUR_VOTERS: Config = Config {
     stalled_voter_count: 1,
     ticket_count: 2,
     has_timeouts: true,
+    has_attached_checks: false,
     mutation: None,
 };
 
@@ -26,6 +27,7 @@ const SEVEN_VOTERS: Config = Config {
     stalled_voter_count: 2,
     ticket_count: 1,
     has_timeouts: true,
+    has_attached_checks: false,
     mutation: None,
 };
 
@@ -43,6 +45,26 @@ fn one_route_with_four_voters() {
     let config = Config {
         ticket_count: 1,
         ..FOUR_VOTERS
+    };
+    check_exhaustively(config, config);
+}
+
+#[test]
+fn one_route_with_attached_checks() {
+    let config = Config {
+        ticket_count: 1,
+        has_attached_checks: true,
+        ..FOUR_VOTERS
+    };
+    check_exhaustively(config, config);
+}
+
+#[test]
+#[ignore = "a large instance"]
+fn two_routes_with_attached_checks() {
+    let config = Config {
+        has_attached_checks: true,
+        ..WITHOUT_TIMEOUTS
     };
     check_exhaustively(config, config);
 }

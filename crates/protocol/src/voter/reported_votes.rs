@@ -100,13 +100,9 @@ impl Records {
     /// an item needs K reporters, which include an honest one, or all if there are fewer. If this
     /// voter did vote for an item that fewer report, it has the vote on its disk, or it counts as
     /// one of the K-1 faulty voters.
-    ///
-    /// A voter with its state treats a step that an amendment may have invalidated in the same way. It
-    /// could not vote for that step, and its lock would keep the node from withdrawing it.
     pub fn adopt_reported_votes(&mut self, cluster: &Cluster, reported: ReportedVotes) {
         let required_count = usize::from(cluster.threshold().k()).min(cluster.quorums().close - 1);
         let key_version = self.administration.get_node_key_version();
-        let settings_version = self.administration.get_current_settings().version;
         for (slot, reports) in reported {
             let steps = (reports.values()).flat_map(|votes| {
                 votes
@@ -118,12 +114,9 @@ impl Records {
                 let has_step = |votes: &&SlotVotes| {
                     (votes.steps.iter()).any(|(_, other)| other.header == transition.header)
                 };
-                let is_outdated = !self.has_lost_state
-                    && transition.header.settings_version < settings_version
-                    && transition.has_limit_dependent_links();
                 if self.count_steps(slot) == transition.header.sequence
                     && !self.is_locked_on(&transition.header)
-                    && ((self.administration.is_coordinator(&signed.signature.key) && !is_outdated)
+                    && (self.administration.is_coordinator(&signed.signature.key)
                         || reports.values().filter(has_step).count() >= required_count)
                 {
                     self.lock_on_step(signed.clone(), transition, statements);

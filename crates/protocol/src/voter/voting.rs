@@ -14,7 +14,7 @@ use crate::memory_budget::check_step_above_budget;
 use crate::{
     Certificate, CertifiedState, Missing, Operation, OutputRequest, Refusal, Response, Rule,
     RuleSet, SignedStep, Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote,
-    Transition, ValidationContext, Vote,
+    Transition, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -43,7 +43,6 @@ impl Voter {
         signed: Arc<SignedStep>,
         outputs: Option<OutputRequest>,
         statements: &[Vote],
-        earlier_votes: &[Vote],
         authority: VoteAuthority,
         context: &Context,
     ) -> Result<RecordedVote, Refusal> {
@@ -72,19 +71,17 @@ impl Voter {
                     self.apply_proposed_step(&signed.step, parent.as_deref(), statements)?;
                 transition.check_size()?;
                 self.check_own_evidence(&transition)?;
-                if !signed.step.has_valid_checks(&self.cluster) {
-                    let requires_checks = signed
+                Rule::FeeReserve.require(
+                    !signed
                         .step
                         .operations
                         .iter()
-                        .any(Operation::requires_checks);
-                    Rule::FeeReserve.require(
-                        !requires_checks,
-                        "the attached checks of an update quorum",
-                        "none",
-                    )?;
-                    self.check_links(&signed.step, &transition, earlier_votes, context)?;
-                }
+                        .any(Operation::requires_checks)
+                        || signed.step.has_valid_checks(&self.cluster),
+                    "the attached checks of an update quorum",
+                    "none",
+                )?;
+                self.check_links(&signed.step, &transition, context)?;
                 if is_above_budget {
                     let parent = parent.as_ref().map(|parent| &*parent.state);
                     self.with_validation_context(context, |validation_context| {
@@ -120,9 +117,7 @@ impl Voter {
         let parent = self.get_certified(header.slot);
         let transition = self.compute_transition(step, parent.as_deref())?;
         self.check_own_evidence(&transition)?;
-        if !step.has_valid_checks(&self.cluster) {
-            self.check_links(step, &transition, &[], context)?;
-        }
+        self.check_links(step, &transition, context)?;
         let digest = self.cluster.hash_statement(&StepCheck(header));
         Ok(Reply::from_vote(digest, Response::StepCheck))
     }
@@ -147,11 +142,6 @@ impl Voter {
             Err(_) if has_votes() => self.compute_transition_under(step, parent, RuleSet::STORED),
             Err(refusal) => Err(refusal),
         }
-    }
-
-    /// Tells whether this voter has checked the limits of the pending `step`, also before a restart.
-    fn has_checked_step(&self, step: &Step) -> bool {
-        self.records.lock().checked_steps.get(&step.header.slot) == Some(&step.header)
     }
 
     /// Tells whether `votes` are those of K voters on `step`.
@@ -235,10 +225,6 @@ impl Voter {
         }
         records.check_step_after_close(&signed.step, transition)?;
         records.lock_on_step(signed, transition, statements);
-        if transition.has_limit_dependent_links() {
-            records.checked_steps.insert(slot, transition.header);
-            records.dirty_keys.insert(RecordKey::CheckedStep(slot));
-        }
         Ok(())
     }
 
@@ -289,32 +275,22 @@ impl Voter {
         transition.check_peer_signatures()
     }
 
+    /// Applies the current limits. Under those of the version that the step names, a hostile node would
+    /// keep every limit that was tightened.
     fn check_links(
         &self,
         step: &Step,
         transition: &Transition,
-        earlier_votes: &[Vote],
         context: &Context,
     ) -> Result<(), Refusal> {
         self.cluster.verify_budget_statements(&step.operations)?;
-        self.check_table_step(step, transition, context)?;
-        // Under the version that the step names, a hostile node would keep every limit that was tightened.
-        self.with_validation_context(context, |validation_context| {
-            let result = transition.check_links(validation_context);
-            let version = step.header.settings_version;
-            let has_timely_votes = || {
-                let is_timely = (self.records.lock()).is_in_grace_period(version, context.now_s);
-                is_timely && self.includes_honest_vote(step, earlier_votes)
-            };
-            if result.is_ok() || !(self.has_checked_step(step) || has_timely_votes()) {
-                return result;
-            }
-            // An honest voter has checked the step under its current version, and the slot can take no other.
-            let settings = self.records.lock().administration.get_settings(version)?;
-            transition.check_links(&ValidationContext {
-                settings: &settings,
-                ..*validation_context
-            })
+        let has_checks = step.has_valid_checks(&self.cluster);
+        if !has_checks {
+            self.check_table_step(step, transition, context)?;
+        }
+        self.with_validation_context(context, |validation_context| match has_checks {
+            true => transition.check_own_links(validation_context),
+            false => transition.check_links(validation_context),
         })
     }
 

@@ -128,7 +128,6 @@ impl System {
                 step: Arc::new(SignedStep { step, signature }),
                 outputs: None,
                 statements: Arc::default(),
-                earlier_votes: Vec::new(),
                 decision: None,
             })
         };

@@ -1,6 +1,8 @@
 //! When the state of the outgoing channel lets the incoming one remove a route.
 
-use lnquorum_protocol::{Evidence, Missing, Operation, Refusal, Route, Rule, Ticket, Update};
+use lnquorum_protocol::{
+    Backing, Evidence, Missing, Operation, Refusal, Route, Rule, Source, Ticket, Update,
+};
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
@@ -119,4 +121,26 @@ fn htlc_is_routed_again_after_a_listed_release() {
         .unwrap();
     let route = state.get_channel().unwrap().htlcs[0].get_route();
     assert_eq!(route.map(|route| route.ticket), Some(1));
+}
+
+/// A watchtower closes the outgoing channel for an unused ticket, but only near the route's expiry.
+#[test]
+fn attached_checks_get_no_vote_on_an_expired_forward() {
+    let (cluster, mut node, [mut incoming, outgoing]) = start_cluster();
+    add_route(&mut node, &mut incoming);
+    let (slot, htlc_id) = (INCOMING_SLOT, 0);
+    let add = build_add(
+        0,
+        1_000_000,
+        900,
+        (0, Backing::Forward(Source { slot, htlc_id })),
+    );
+    let offer = outgoing.build_sign_remote(&node, vec![add]).unwrap();
+    let step = (node.prepare_step_with_checks(OUTGOING_SLOT, vec![offer])).unwrap();
+    assert!(step.signed.step.has_valid_checks(&node.cluster));
+    cluster.ledger.mine(905 - cluster.ledger.get_height());
+    let ballot = node.collect_votes(&step);
+    assert_eq!(ballot.votes.len(), 0);
+    let error = ScriptError::Refused(ballot.refusals);
+    assert_eq!(error.get_rule(), Some(Rule::ExpiryMargin));
 }

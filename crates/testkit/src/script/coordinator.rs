@@ -283,7 +283,6 @@ impl Coordinator {
                 step: step.signed.clone(),
                 outputs: get_outputs(voter),
                 statements: step.statements.clone(),
-                earlier_votes: Vec::new(),
                 decision: step.decision.clone(),
             };
             match self.call(voter, request) {

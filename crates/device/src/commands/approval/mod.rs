@@ -161,13 +161,5 @@ async fn submit_proposal(target: &FileArgs) -> anyhow::Result<()> {
             Err(error) => println!("{name:<9} {error}"),
         }
     }
-    submission.check_recorded()?;
-    if let Some(period) = submission.get_grace_period() {
-        eprintln!(
-            "A voter lacks the amendment. Waiting {} s, until the others refuse every new step under the previous limits.",
-            period.as_secs()
-        );
-        tokio::time::sleep(period).await;
-    }
-    Ok(())
+    Ok(submission.check_recorded()?)
 }

@@ -67,15 +67,10 @@ fn an_amendment_is_shown_as_a_diff_and_reaches_a_voter_that_missed_the_last() {
     let (mut cluster, directory) = launch_cluster();
     let directory = directory.path();
     cluster.kill(Process::Voter(6));
-    let started_at = std::time::Instant::now();
     amend_settings(
         directory,
         "first",
         "limits daily_spending_limit_sat=7000 confirmation_depth=6",
-    );
-    assert!(
-        started_at.elapsed().as_secs() > lnquorum_protocol::AMENDMENT_GRACE_PERIOD_S,
-        "the submission succeeded within the other voters' grace period"
     );
     run_command(
         directory,

@@ -191,7 +191,6 @@ fn scenario_7_conflicting_requests_reach_a_voter_a_millisecond_apart() {
         step: step.signed,
         outputs: None,
         statements: step.statements,
-        earlier_votes: Vec::new(),
         decision: None,
     };
     for delay in [0, 250, 500, 1000, 2000].map(Duration::from_micros) {

@@ -145,7 +145,6 @@ impl Fixture {
             step: step.signed.clone(),
             outputs: None,
             statements: Arc::default(),
-            earlier_votes: Vec::new(),
             decision: decision.cloned().map(Arc::new),
         };
         self.call_voter(voter, request)

@@ -23,7 +23,6 @@ fn propose_largest_step(
         step: build_step(node, 0).signed,
         outputs: None,
         statements: Arc::default(),
-        earlier_votes: Vec::new(),
         decision: None,
     };
     let free_bytes = MAX_FRAME_BYTES - count_encoded_bytes(&vec![(0u64, request)]);

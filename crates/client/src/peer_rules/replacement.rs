@@ -2,7 +2,7 @@
 //! change, so a replacement that drops every change needs a probe.
 
 use lnquorum_channel::Side;
-use lnquorum_protocol::{Channel, LiveHtlc, MAX_PROBE_COUNT, Rule, Stage, Ticket, Violation};
+use lnquorum_protocol::{Channel, Limits, LiveHtlc, Rule, Stage, Ticket, Violation};
 
 /// Lists the HTLCs that a sign check can refuse in the peer's newest commitment.
 pub fn iter_droppable_htlcs(channel: &Channel) -> impl Iterator<Item = &LiveHtlc> {
@@ -21,20 +21,24 @@ pub fn needs_probe(channel: &Channel, dropped_count: usize) -> bool {
 }
 
 /// Tells whether the voters refuse another probe on `channel`.
-pub fn is_at_probe_limit(channel: &Channel) -> bool {
-    channel.htlcs.iter().filter(|live| live.is_probe()).count() >= MAX_PROBE_COUNT
+pub fn is_at_probe_limit(channel: &Channel, limits: &Limits) -> bool {
+    channel.htlcs.iter().filter(|live| live.is_probe()).count()
+        >= limits.compute_max_probe_count(channel)
 }
 
 /// Requires that all droppable HTLCs can be dropped from the peer's newest commitment now. The error
 /// has the ticket of the first.
-pub fn check_replaceable(channel: &Channel) -> Result<(), (Ticket, Violation)> {
+pub fn check_replaceable(channel: &Channel, limits: &Limits) -> Result<(), (Ticket, Violation)> {
     let Some((ticket, _)) = iter_droppable_htlcs(channel).find_map(LiveHtlc::get_backing) else {
         return Ok(());
     };
     let dropped_count = iter_droppable_htlcs(channel).count();
     let result = Rule::ForwardBacking.require(
-        !(is_at_probe_limit(channel) && needs_probe(channel, dropped_count)),
-        format_args!("fewer than {MAX_PROBE_COUNT} live probes, or a change other than new HTLCs"),
+        !(is_at_probe_limit(channel, limits) && needs_probe(channel, dropped_count)),
+        format_args!(
+            "fewer than {} live probes, or a change other than new HTLCs",
+            limits.compute_max_probe_count(channel)
+        ),
         "neither",
     );
     result.map_err(|violation| (ticket, violation))

@@ -299,7 +299,13 @@ impl Service {
             let ticket = ticket.filter(|ticket| new_tickets.contains(ticket));
             CallError::from(violation).with_ticket(ticket.or(new_tickets.first().copied()))
         };
-        (check_new_offers(channel).and_then(|()| check_replaceable(channel)))
+        let limits = &self.client.get_settings().limits;
+        // Where no probe fits the dust limit, this check would refuse every offer on an idle channel.
+        let check_probes = |()| match limits.compute_max_probe_count(channel) {
+            0 => Ok(()),
+            _ => check_replaceable(channel, limits),
+        };
+        (check_new_offers(channel).and_then(check_probes))
             .map_err(|(ticket, violation)| build_error(Some(ticket), violation))?;
         (self.client.check_watchtowers())
             .and_then(|()| self.client.check_allowance_slot())

@@ -76,7 +76,11 @@ impl ChannelTask {
                             .record_refusal(self.handle.slot, ticket, &violation);
                     }
                     // The other new HTLCs can be the change of the first replacement.
-                    if check_replaceable(self.get_channel()).is_err()
+                    if check_replaceable(
+                        self.get_channel(),
+                        &self.node.client.get_settings().limits,
+                    )
+                    .is_err()
                         && (has_replaced || needs_probe(self.get_channel(), 1))
                     {
                         if let Some(session) = &mut self.session {
@@ -100,7 +104,7 @@ impl ChannelTask {
     /// of the peer. The peer then expects those in it, and they give a replacement its change.
     pub(super) fn is_unsent_commitment_stale(&self) -> bool {
         let channel = self.get_channel();
-        is_at_probe_limit(channel)
+        is_at_probe_limit(channel, &self.node.client.get_settings().limits)
             && channel.is_commitment_due(Side::Remote)
             && iter_droppable_htlcs(channel).next().is_some()
     }

@@ -19,6 +19,30 @@ const MAX_FEE_UPDATE_COUNT: usize = 64;
 /// The most probes that one commitment has.
 pub const MAX_PROBE_COUNT: usize = 2;
 
+impl Limits {
+    /// Returns how many probes `channel` can have at once. Trimmed ones must fit `max_dust_exposure_sat`.
+    pub fn compute_max_probe_count(&self, channel: &Channel) -> usize {
+        (1..=MAX_PROBE_COUNT)
+            .take_while(|&count| {
+                compute_probe_exposure_sat(channel, count) <= self.max_dust_exposure_sat
+            })
+            .count()
+    }
+}
+
+/// Returns what a close of `channel` loses to `probe_count` probes.
+fn compute_probe_exposure_sat(channel: &Channel, probe_count: usize) -> u64 {
+    let parameters = channel.parameters();
+    let (local, remote) = (parameters.local_config, parameters.remote_config);
+    match is_htlc_trimmed(
+        remote.htlc_minimum_msat,
+        local.dust_limit_sat.max(remote.dust_limit_sat),
+    ) {
+        true => probe_count as u64 * remote.htlc_minimum_msat / 1000,
+        false => 0,
+    }
+}
+
 impl Draft<'_> {
     /// Adds the new `updates` of `sender` to the other party's newest commitment.
     pub(super) fn apply_updates<F: Copy>(
@@ -165,6 +189,10 @@ impl Draft<'_> {
                         probe_count,
                         MAX_PROBE_COUNT - 1,
                     )?;
+                    let exposure_sat = compute_probe_exposure_sat(channel, probe_count + 1);
+                    if exposure_sat > 0 {
+                        (self.effects.link_checks).push(LinkCheck::ProbeExposure(exposure_sat));
+                    }
                     let has_output = [Side::Local, Side::Remote].into_iter().any(|owner| {
                         let dust_limit_sat = channel.parameters().get_config(owner).dust_limit_sat;
                         !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
@@ -245,7 +273,7 @@ pub(super) fn take_ticket(channel: &mut Channel, ticket: Ticket) -> Result<(), V
 /// we offered, and the incoming ones that are routed, fulfilled or selected by `is_selected`. A replaced
 /// version can still confirm, so its HTLCs count too. A forward from `slot` to itself counts once.
 ///
-/// This limit never refuses a probe, so the total always includes [`MAX_PROBE_COUNT`] of them.
+/// The total always includes [`MAX_PROBE_COUNT`] probes, so that no other HTLC takes their part of it.
 pub(crate) fn check_dust_exposure(
     slot: Slot,
     channel: &Channel,
@@ -272,16 +300,9 @@ pub(crate) fn check_dust_exposure(
     let exposure_msat: u64 = (offered.chain(incoming.clone()))
         .map(|live| live.htlc.amount_msat)
         .sum();
-    let parameters = channel.parameters();
-    let (local, remote) = (parameters.local_config, parameters.remote_config);
-    let dust_limit_sat = local.dust_limit_sat.max(remote.dust_limit_sat);
-    let probes_sat = match is_htlc_trimmed(remote.htlc_minimum_msat, dust_limit_sat) {
-        true => MAX_PROBE_COUNT as u64 * remote.htlc_minimum_msat / 1000,
-        false => 0,
-    };
     Rule::DustExposure.require_at_most(
         "dust exposure in sat",
-        exposure_msat.div_ceil(1000) + probes_sat,
+        exposure_msat.div_ceil(1000) + compute_probe_exposure_sat(channel, MAX_PROBE_COUNT),
         limits.max_dust_exposure_sat,
     )
 }

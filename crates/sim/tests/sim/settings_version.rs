@@ -27,7 +27,7 @@ const DUST_MSAT: u64 = 900_000;
 pub fn amend_limits(
     cluster: &InProcessCluster,
     node: &mut Coordinator,
-    change_limits: fn(&mut Limits),
+    change_limits: impl Fn(&mut Limits),
 ) -> [Settings; 2] {
     let mut settings = Settings {
         version: 1,
@@ -291,28 +291,32 @@ fn older_version_reserves_no_slot_above_the_current_limit() {
     assert_eq!(results, [Ok(()), Err(Some(Rule::KeySlot))]);
 }
 
-/// An open limit: a replacement needs its probe, so no dust limit refuses one.
 #[test]
-#[should_panic(expected = "1998 sat of trimmed probes")]
 fn probes_fit_a_dust_limit_below_two_minimal_htlcs() {
-    let cluster = start_cluster();
-    let node = &mut cluster.connect_node();
-    let mut terms = ChannelOptions::default();
-    (terms.config.dust_limit_sat, terms.config.htlc_minimum_msat) = (1_000, 999_000);
-    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
-    let mut channel = ScriptedChannel::open(node, 1, terms, fund).unwrap();
-    [_, node.settings] = amend_limits(&cluster, node, forbid_dust);
-    let build_probe = |ticket| Update::Add {
-        amount_msat: 999_000,
-        payment_hash: lnquorum_protocol::PROBE_PAYMENT_HASH,
-        cltv_expiry: 300,
-        funding: (ticket, Backing::Probe),
-    };
-    channel
-        .send_updates(node, (0..2).map(build_probe).collect())
-        .ok();
-    let state = node.get_state(1).unwrap();
-    let htlcs = state.get_channel().unwrap().htlcs.iter();
-    let total_sat: u64 = htlcs.map(|live| live.htlc.amount_msat / 1000).sum();
-    assert!(total_sat == 0, "{total_sat} sat of trimmed probes");
+    for (limit_sat, max_count) in [(998, 0), (1_997, 1), (1_998, 2)] {
+        let cluster = start_cluster();
+        let node = &mut cluster.connect_node();
+        let mut terms = ChannelOptions::default();
+        (terms.config.dust_limit_sat, terms.config.htlc_minimum_msat) = (1_000, 999_000);
+        let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+        let mut channel = ScriptedChannel::open(node, 1, terms, fund).unwrap();
+        // The node goes on naming the version with the higher limit.
+        let [_, settings] = amend_limits(&cluster, node, |limits| {
+            limits.max_dust_exposure_sat = limit_sat
+        });
+        for ticket in 0..2 {
+            let probe = Update::Add {
+                amount_msat: 999_000,
+                payment_hash: lnquorum_protocol::PROBE_PAYMENT_HASH,
+                cltv_expiry: 300,
+                funding: (ticket, Backing::Probe),
+            };
+            let result = channel.send_updates(node, vec![probe]);
+            let expected = (ticket >= max_count).then_some(Some(Rule::DustExposure));
+            assert_eq!(result.err().map(|error| error.get_rule()), expected);
+        }
+        let state = node.get_state(1).unwrap();
+        let count = (settings.limits).compute_max_probe_count(state.get_channel().unwrap());
+        assert_eq!(count as u64, max_count);
+    }
 }

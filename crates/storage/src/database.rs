@@ -1,7 +1,7 @@
 //! SQLite configuration, and the checksums that SQLite lacks.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,14 +20,11 @@ pub(crate) struct Database {
 impl Database {
     /// See [`open_database`].
     pub fn open(path: &Path, layout: &str, schema: &str) -> Result<Self> {
-        let database = Self {
+        rewrite_log(path)?;
+        Ok(Self {
             connection: open_database(path, layout, schema)?,
             path: path.into(),
-        };
-        // A killed process can leave a commit that is readable but not synced. Writes to other
-        // files are about to depend on it.
-        database.sync_log()?;
-        Ok(database)
+        })
     }
 
     /// See [`open_read_only_database`].
@@ -50,10 +47,6 @@ impl Database {
     pub fn erase_deleted_rows(&self) -> Result<()> {
         let sql = "VACUUM; PRAGMA wal_checkpoint(TRUNCATE);";
         self.connection.execute_batch(sql).with_path(&self.path)?;
-        self.sync_log()
-    }
-
-    fn sync_log(&self) -> Result<()> {
         let log_path = self.path.with_extension("db-wal");
         (File::open(&log_path).and_then(|log| log.sync_data())).with_path(&log_path)
     }
@@ -93,6 +86,24 @@ pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<C
         ))
         .with_path(path)?;
     Ok(connection)
+}
+
+/// Makes every readable commit in the log of the database `path` durable, before a later commit or
+/// another file depends on it. No connection may have it open.
+///
+/// A killed process can leave unsynced pages. After a failed `fsync`, Linux even keeps pages cached
+/// and marks them clean, so only a new write makes the next `fsync` cover them.
+pub(crate) fn rewrite_log(path: &Path) -> Result<()> {
+    let log_path = path.with_extension("db-wal");
+    let rewrite = || {
+        let bytes = match std::fs::read(&log_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        };
+        let mut log = File::options().write(true).open(&log_path)?;
+        log.write_all(&bytes).and_then(|()| log.sync_data())
+    };
+    rewrite().with_path(&log_path)
 }
 
 /// Opens a database that no process writes to, without creating or changing a file.

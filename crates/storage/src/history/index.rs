@@ -9,7 +9,7 @@ use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::channel::ChannelHistory;
 use super::page::{Run, RunHtlcs};
-use crate::database::{decode_row, encode_row, open_database};
+use crate::database::{decode_row, encode_row, open_database, rewrite_log};
 use crate::error::{Result, WithPath};
 
 /// Page numbers are below this bound, which allows 5 * 10^11 commitments a channel.
@@ -39,6 +39,7 @@ pub(super) struct Index {
 impl Index {
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join("index.db");
+        rewrite_log(&path)?;
         let connection = open_database(&path, LAYOUT, SCHEMA)?;
         let index = Self { connection, path };
         // This caches the root of the B-tree, so that the first lookup takes at most two reads.

@@ -1,6 +1,9 @@
-//! How many bytes a commit writes.
+//! How many bytes a commit and a start write.
 
-use lnquorum_storage::{Batch, Table};
+use std::fs::File;
+use std::time::UNIX_EPOCH;
+
+use lnquorum_storage::{Batch, Store, Table};
 
 use crate::fixtures::create_store;
 
@@ -26,4 +29,31 @@ fn small_commit_writes_little_more_than_its_data() {
     }
     let commit_bytes = (count_written_bytes() - start_bytes) / COMMIT_COUNT;
     assert!(commit_bytes < VALUE_BYTES + 3500, "{commit_bytes} bytes");
+}
+
+/// After a failed `fsync`, a log's pages can be readable, marked clean and absent from the disk.
+#[test]
+fn start_after_a_crash_writes_the_logs_again() {
+    static VALUE: [u8; 200_000] = [7; 200_000];
+    let (directory, store) = create_store();
+    let mut batch = Batch::default();
+    batch.put(Table(0), [0], VALUE);
+    store.commit(batch).unwrap();
+    let crashed = tempfile::tempdir().unwrap();
+    let mut logs = Vec::new();
+    for entry in std::fs::read_dir(directory.path()).unwrap() {
+        let path = entry.unwrap().path();
+        let copy_path = crashed.path().join(path.file_name().unwrap());
+        if path.is_file() && std::fs::copy(&path, &copy_path).unwrap() > VALUE.len() as u64 {
+            let log = File::open(copy_path).unwrap();
+            log.set_modified(UNIX_EPOCH).unwrap();
+            logs.push(log);
+        }
+    }
+    let restarted = Store::open(crashed.path()).unwrap();
+    let [log] = &logs[..] else {
+        panic!("{} files have the commit", logs.len());
+    };
+    assert_ne!(log.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
+    assert_eq!(restarted.get(Table(0), [0]).unwrap(), Some(VALUE.to_vec()));
 }

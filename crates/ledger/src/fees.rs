@@ -1,5 +1,6 @@
 //! Fee estimates, which a server may lack: it has seen too few blocks, or its estimator is disabled.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, amount::serde::as_btc};
@@ -11,6 +12,9 @@ use crate::state::Shared;
 use crate::{RpcClient, RpcError};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The `CLIENT_VERSION` of Core 32. From it on, `estimatesmartfee` by default returns the lower of the
+/// estimates from past blocks and from the mempool, and none while the latter is unavailable.
+const MEMPOOL_ESTIMATOR_VERSION: u32 = 320_000;
 
 /// What the server knows about fees. Both feerates are at least 1 sat/vB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,8 +55,13 @@ impl RpcClient {
             #[serde(default, with = "as_btc::opt")]
             feerate: Option<Amount>,
         }
+        let block_count = block_count.clamp(1, 1008);
+        let params = match self.server_version.load(Ordering::Relaxed) {
+            ..MEMPOOL_ESTIMATOR_VERSION => json!([block_count]),
+            _ => json!([block_count, "economical", {"fee_rate_estimator": "block_policy"}]),
+        };
         let results = futures::join!(
-            self.call_optional::<Estimate>("estimatesmartfee", json!([block_count.clamp(1, 1008)])),
+            self.call_optional::<Estimate>("estimatesmartfee", params),
             self.get_min_feerate(),
         );
         match results {

@@ -18,6 +18,9 @@ use crate::{RpcError, RpcTransport};
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 /// Below bitcoind's default `rpcservertimeout`, 30 s.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Core 32 serves 16 connections by default (`rpcmaxconnections`), idle ones included, and leaves further
+/// ones in its listen queue. A voter, a watchtower, the node and commands can share one server.
+const MAX_IDLE_CONNECTION_COUNT: usize = 2;
 
 /// The address and credentials of a bitcoind.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,7 @@ impl HttpTransport {
         let http = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
             .build(connector);
         Ok(Self {
             http,

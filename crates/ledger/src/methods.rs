@@ -1,6 +1,6 @@
 //! The bitcoind calls that the product makes, with typed parameters and results.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use bitcoin::{
     Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid,
@@ -8,7 +8,7 @@ use bitcoin::{
     amount::serde::as_btc,
     consensus::encode::{deserialize, deserialize_hex},
 };
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de::Error};
 use serde_json::json;
 
 use crate::index::WalletEntry;
@@ -68,6 +68,7 @@ pub struct MempoolEntry {
     /// The height of the tip when the transaction entered the mempool.
     pub height: u32,
     /// The virtual size of the transaction.
+    #[serde(flatten, deserialize_with = "deserialize_vsize")]
     pub vsize: u64,
     /// The virtual size of the transaction and its unconfirmed ancestors.
     #[serde(rename = "ancestorsize")]
@@ -80,6 +81,17 @@ pub struct MempoolEntry {
     pub chunk_weight: Option<u64>,
     /// The fees.
     pub fees: MempoolFees,
+}
+
+/// Core 32 deprecates `vsize` for `vsize_adjusted`, which has the same value.
+fn deserialize_vsize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    #[derive(Deserialize)]
+    struct Sizes {
+        vsize_adjusted: Option<u64>,
+        vsize: Option<u64>,
+    }
+    let sizes = Sizes::deserialize(deserializer)?;
+    (sizes.vsize_adjusted.or(sizes.vsize)).ok_or_else(|| D::Error::missing_field("vsize_adjusted"))
 }
 
 /// The fees of a [`MempoolEntry`].
@@ -152,10 +164,9 @@ impl RpcClient {
         struct Info {
             version: u32,
         }
-        Ok(self
-            .call_optional::<Info>("getnetworkinfo", json!([]))
-            .await?
-            .version)
+        let Info { version } = self.call_optional("getnetworkinfo", json!([])).await?;
+        self.server_version.store(version, Ordering::Relaxed);
+        Ok(version)
     }
 
     /// Returns the hash of the best chain's block at `height` (`getblockhash`).
@@ -415,5 +426,25 @@ impl RpcClient {
             tip_hash: scan.bestblock,
             outputs,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mempool_entry_has_its_size_under_either_name() {
+        let parse_vsize = |names: &[&str]| {
+            let fees = json!({"base": 0.00001, "ancestor": 0.00001, "descendant": 0.00001});
+            let mut entry =
+                json!({"height": 1, "ancestorsize": 1, "descendantsize": 1, "fees": fees});
+            names.iter().for_each(|name| entry[name] = json!(150));
+            Some(serde_json::from_value::<MempoolEntry>(entry).ok()?.vsize)
+        };
+        assert_eq!(parse_vsize(&["vsize"]), Some(150));
+        assert_eq!(parse_vsize(&["vsize", "vsize_adjusted"]), Some(150));
+        assert_eq!(parse_vsize(&["vsize_adjusted"]), Some(150));
+        assert_eq!(parse_vsize(&["vsize_bip141"]), None);
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     fmt,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU32},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -20,7 +20,7 @@ use crate::{RpcConfig, http::HttpTransport, mempool_index::MempoolIndex};
 
 const MAX_BATCH_CALL_COUNT: usize = 1000;
 const MAX_COALESCED_CALL_COUNT: usize = 32;
-/// Below bitcoind's smallest default `rpcworkqueue`, 16.
+/// Below bitcoind's default `rpcthreads`, 16. Its `rpcworkqueue` of 64 then serves six processes.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 12;
 /// The requests of one method, so that a method that hangs leaves permits for the others.
 const MAX_METHOD_REQUEST_COUNT: usize = 8;
@@ -97,6 +97,8 @@ pub struct RpcClient {
     methods: Arc<Mutex<HashMap<String, Arc<MethodQueue>>>>,
     timeout: Duration,
     pub(crate) mempool_index: Arc<MempoolIndex>,
+    /// The server's last reported `CLIENT_VERSION`, or 0.
+    pub(crate) server_version: Arc<AtomicU32>,
 }
 
 /// The calls of one method. They share no request with those of another, which may hang.
@@ -158,6 +160,7 @@ impl RpcClient {
             methods: Arc::default(),
             timeout: REQUEST_TIMEOUT,
             mempool_index: Arc::default(),
+            server_version: Arc::default(),
         }
     }
 

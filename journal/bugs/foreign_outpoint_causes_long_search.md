@@ -7,8 +7,9 @@
 **Cause.** The follower watches outpoints, and does not know which script a channel expects.
 
 **Fix, for peers.** The node and the gateway look the outpoint up before they accept a peer's channel, and refuse a spent one. That adds one or two calls to an opening.
+At first the opening passed if the look-up failed or took over 2 s. It is now refused for the time being, after at most 10 s.
 
-**Open** for a hostile node, and if that look-up fails or takes over 2 s. Comparing the script in the follower was rejected by reasoning: several slots can name one outpoint,
+**A limit** for a hostile node. Comparing the script in the follower was rejected by reasoning: several slots can name one outpoint,
 so a foreign slot could make the history of a real channel count as known.
 
-**Tests.** The case `gateway/spent_funding_outpoint_is_accepted`. `foreign_funding_outpoint_causes_no_long_search` is expected to fail.
+**Tests.** The cases `gateway/spent_funding_outpoint_is_accepted` and `gateway/failed_lookup_accepts_funding_outpoint`. `foreign_funding_outpoint_causes_no_long_search` is expected to fail.

@@ -626,7 +626,7 @@ A later row overrides an earlier one, and the README's known issues override bot
 | connectors | connectors lead 3 | `OUT_OF_RANGE` above 4 MiB is unlisted | not tried | |
 | connectors | connectors lead 4 | a fundee stores an unsigned `push_approval` | not tried | |
 | connectors | connectors lead 5 | `BroadcastFunding` refused after a reorganization, later OK | not tried | By reading, that rejection by the ledger is now `UNAVAILABLE`. |
-| connectors | connectors lead 6 | a lagging gateway's `open_height` | not tried | |
+| connectors | connectors lead 6 | a lagging gateway's `open_height` | fixed | `gateway/lagging_gateway_records_old_open_height`. The node and the gateway use the greater of their own height and the voters'. |
 | connectors | connectors lead 7 | a clock step raises `min_time_s` without a ledger view | not tried | |
 | connectors | operator lead 1 | forwards fail until the watchtowers' first pass after the upgrade | not tried | |
 | connectors | operator lead 2 | a pending force close of the old release is forgotten | not tried | |

@@ -115,6 +115,12 @@ impl Client {
         heights.into_iter().nth_back(self.get_signer_count() - 1)
     }
 
+    /// Returns the `open_height` of a new channel. With only a lagging `ledger_height`, its funding
+    /// would time out early.
+    pub fn select_open_height(&self, ledger_height: u32) -> u32 {
+        ledger_height.max(self.get_confirmed_height().unwrap_or(0))
+    }
+
     /// Returns the height that an update quorum has reached, by the voters' last statuses, or 0.
     pub(crate) fn estimate_quorum_height(&self) -> u32 {
         let links = self.shared.links.iter();

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use lnquorum_protocol::{Rule, Violation};
+use lnquorum_protocol::{Missing, Refusal, Rule};
 use tokio::time::timeout;
 
 use crate::{ConfirmedSpend, RpcClient, RpcError};
 
 /// How long a new channel waits for the look-up of its funding outpoint.
-const FUNDING_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const FUNDING_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl RpcClient {
     /// Refuses a new channel's funding `outpoint` if it is spent already, because each process would
-    /// search the blocks for that spend. It passes if the server gives no answer.
-    pub async fn check_new_funding(&self, outpoint: OutPoint) -> Result<(), Violation> {
+    /// search the blocks for that spend. Without an answer of the server, it refuses for now.
+    pub async fn check_new_funding(&self, outpoint: OutPoint) -> Result<(), Refusal> {
         // The confirmation is read first, so that a block between the calls hides no output.
         let is_spent = async {
             let heights = self.get_confirmation_heights(&[outpoint.txid]).await?;
@@ -24,14 +24,14 @@ impl RpcClient {
                 !heights.is_empty() && self.get_unspent_outputs(&[outpoint]).await?[0].is_none(),
             )
         };
-        Rule::OpenParameters.require(
-            !matches!(
-                timeout(FUNDING_LOOKUP_TIMEOUT, is_spent).await,
-                Ok(Ok(true))
-            ),
+        let Ok(Ok(is_spent)) = timeout(FUNDING_LOOKUP_TIMEOUT, is_spent).await else {
+            return Err(Refusal::NotYet(Missing::Ledger));
+        };
+        Ok(Rule::OpenParameters.require(
+            !is_spent,
             "an unconfirmed or unspent funding output",
             format_args!("{outpoint}, which is spent or does not exist"),
-        )
+        )?)
     }
 
     /// Returns the confirmed transaction that spends each of `outpoints`, for those that have one.

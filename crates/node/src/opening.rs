@@ -121,7 +121,9 @@ async fn accept_channel(
         .begin_opening(channel_id)
         .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
     negotiation.add_channel_id(node, channel_id)?;
-    (node.follower.get_rpc().check_new_funding(funding_outpoint)).await?;
+    (node.follower.get_rpc().check_new_funding(funding_outpoint))
+        .await
+        .map_err(lnquorum_client::ClientError::Rejected)?;
     let opening = Opening {
         peer_id: connection.peer_id,
         open_height,
@@ -514,5 +516,6 @@ async fn get_open_height(node: &Node) -> Result<u32, ControlError> {
     }
     node.follower
         .get_height()
+        .map(|height| node.client.select_open_height(height))
         .ok_or_else(|| ControlError::Unavailable("the ledger view is stale".into()))
 }

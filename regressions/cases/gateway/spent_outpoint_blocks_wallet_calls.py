@@ -1,4 +1,4 @@
-"""A peer's `funding_created` with an old, spent outpoint must not block the calls on the wallet and on other channels.
+"""A channel with an old, spent funding outpoint must not block the calls on the wallet and on other channels.
 
 The ledger has 2,000 blocks after that spend, and `getblock` takes 100 ms. In the control, the outpoint is unspent.
 """
@@ -33,15 +33,13 @@ def check_calls():
         cluster.broadcast_transaction = lambda transaction: None
         funded = GatewayChannel(cluster, NODE, is_activated=False)
         cluster.call_gateway("ListOutputs")
-        # The gateway accepts a spent outpoint only while it cannot look that up.
-        behavior, error = {"delays_ms": {"getblock": 100}}, {"code": -32603, "message": "Internal error"}
-        cluster.call_ledger("simsetbehavior", behavior | {"errors": {"gettxout": error}})
+        cluster.call_ledger("simsetbehavior", {"delays_ms": {"getblock": 100}})
 
+        # The gateway looks up only the outpoint of a channel that the peer funds.
         slot = cluster.call_gateway("NewChannel", request_id=os.urandom(32)).slot
         cluster.call_gateway(
-            "SetupChannel", slot=slot, **receiving.setup | {"funding_outpoint": {"txid": txid, "index": index}}
+            "SetupChannel", slot=slot, **funded.setup | {"funding_outpoint": {"txid": txid, "index": index}}
         )
-        cluster.call_ledger("simsetbehavior", behavior)
         calls = {
             "ListOutputs": {},
             "Withdraw": {"approval": approval},

@@ -146,9 +146,9 @@ impl Service {
             if !request.is_funder {
                 self.follower.get_rpc().check_new_funding(outpoint).await?;
             }
-            let open_height = self.follower.get_height();
+            let height = (self.follower.get_height()).ok_or(Refusal::NotYet(Missing::Ledger))?;
             let operation = Operation::Open(Box::new(Opening {
-                open_height: open_height.ok_or(Refusal::NotYet(Missing::Ledger))?,
+                open_height: self.client.select_open_height(height),
                 ..opening
             }));
             slot.add_call(call);

@@ -76,15 +76,16 @@ impl System {
             simulation.count_event("inputs/channels on a false outpoint");
             simulation.count_event(event);
         };
-        // The node accepts a spent or missing output only while it cannot look that up.
-        let fails_lookup = [missing_output, faucet_input].contains(&outpoint);
-        let (ledger, method) = (&simulation.ledger, "gettxout");
-        if fails_lookup {
+        // The node accepts a spent or missing output only while its transaction looks unconfirmed.
+        let hides_transaction = [missing_output, faucet_input].contains(&outpoint);
+        let (ledger, method) = (&simulation.ledger, "getrawtransaction");
+        if hides_transaction {
             let behavior = Behavior::clone(&ledger.get_behavior());
-            ledger.set_behavior(behavior.with_error(method, -32603, "Internal error"));
+            let message = "No such mempool or blockchain transaction. Use gettransaction";
+            ledger.set_behavior(behavior.with_error(method, -5, message));
         }
         timeout(OPENING_TIMEOUT, open_channel).await.ok();
-        if fails_lookup {
+        if hides_transaction {
             let mut behavior = Behavior::clone(&ledger.get_behavior());
             behavior.errors.remove(method);
             ledger.set_behavior(behavior);

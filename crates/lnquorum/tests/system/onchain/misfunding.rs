@@ -16,9 +16,10 @@ pub fn get_genesis_outpoint() -> OutPoint {
 
 /// Has a new peer with `seed` get `funding_signed` for a channel on `outpoint`, and then leave.
 pub async fn open_misfunded_channel(cluster: &LocalCluster, seed: u64, outpoint: OutPoint) {
-    // The node accepts a spent outpoint only while it cannot look that up.
+    // The node accepts a spent outpoint only while its transaction looks unconfirmed.
     let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
-    let behavior = Behavior::default().with_error("gettxout", -32603, "Internal error");
+    let message = "No such mempool or blockchain transaction. Use gettransaction";
+    let behavior = Behavior::default().with_error("getrawtransaction", -5, message);
     ledger.set_behavior(&behavior).await.unwrap();
     let mut peers = Peers::start(PeersConfig {
         dialer: Dialer::for_addresses(vec![cluster.get_node_config().peer_listen]),

@@ -4,7 +4,9 @@ use bitcoin::{Transaction, Txid};
 use lnquorum_ledger::{Follower, LedgerView, error_code};
 use lnquorum_protocol::{Channel, Phase};
 
-use crate::mutual_close::{is_mutual_close, is_viable_mutual_close, restore_mutual_close};
+use crate::mutual_close::{
+    adopt_mutual_close, is_mutual_close, is_viable_mutual_close, restore_mutual_close,
+};
 use crate::resolver::Pass;
 use crate::{CloseReason, OnChainError, Role};
 
@@ -20,18 +22,23 @@ impl Pass<'_> {
     ) -> Result<Option<Txid>, OnChainError> {
         let follower = &self.scheduler.follower;
         let (rpc, is_shut_down) = (follower.get_rpc(), channel.phase == Phase::Shutdown);
+        let tracker = &self.scheduler.wallet.tracker;
         if self.reason == CloseReason::FundingSpent
             && disconnected.map_or(is_shut_down, |spend| is_mutual_close(channel, spend))
         {
-            return match spender {
-                Some(_) => Ok(spender),
-                None => restore_mutual_close(rpc, disconnected).await.map(Some),
+            let Some(txid) = spender else {
+                return restore_mutual_close(tracker, disconnected).await.map(Some);
             };
+            adopt_mutual_close(tracker, rpc, channel, txid).await;
+            return Ok(spender);
         }
         if let Some(txid) = spender {
             let is_kept = is_shut_down
                 && self.deadline.is_none()
                 && matches!(is_viable_mutual_close(rpc, channel, txid).await, Ok(true));
+            if is_kept {
+                adopt_mutual_close(tracker, rpc, channel, txid).await;
+            }
             return Ok(is_kept.then_some(txid));
         }
         if !is_funding_missing(follower, channel).await {

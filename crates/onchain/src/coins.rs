@@ -20,7 +20,7 @@ use crate::mempool::find_spenders;
 use crate::preemption::HolderCache;
 
 /// The most wallet inputs that selection gives one transaction.
-const MAX_SELECTED_COUNT: usize = 128;
+pub(super) const MAX_SELECTED_COUNT: usize = 128;
 /// Below bitcoind's limit of 25 unconfirmed ancestors.
 const MAX_UNCONFIRMED_DEPTH: u32 = 20;
 /// The least time between two comparisons of all outputs with the mempool.
@@ -157,6 +157,12 @@ impl Coins {
             max_input_sat: u64::MAX,
             unconfirmed: BTreeMap::new(),
         }
+    }
+
+    /// Tells whether a transaction of this process has leased one of `inputs`.
+    pub fn is_any_leased(&self, inputs: &[WalletInput]) -> bool {
+        let pool = self.pool.lock();
+        (inputs.iter()).any(|input| pool.leased.contains(&input.outpoint))
     }
 
     /// Lists the confirmed outputs of this account that `transaction` spends.

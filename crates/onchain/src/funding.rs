@@ -1,19 +1,25 @@
 //! Getting a funding transaction confirmed. Its txid is fixed, so a child raises its feerate.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_client::{Client, ClientError};
-use lnquorum_ledger::LedgerView;
+use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
 };
 use lnquorum_protocol::{Channel, FundingTerms, Operation, Slot};
+use parking_lot::Mutex;
 
+use crate::coins::Lease;
 use crate::fees::FeeTarget;
-use crate::relay::repeat_funding_relay;
+use crate::mempool::{find_spender, find_transaction};
+use crate::tracker::{
+    ConflictPolicy, Restoration, SpendOwner, SpendStatus, SpendVersion, SubmitError, TrackedSpend,
+};
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
-use crate::{FundingPlan, OnChainError, Wallet};
+use crate::{Backend, FundingPlan, OnChainError, Wallet};
 
 /// BOLT 2's number of blocks after which an unfunded channel is forgotten.
 pub const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
@@ -21,7 +27,54 @@ pub const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
 /// because the ledger index forgets old spends.
 const UNCONFIRMED_INPUT_TIMEOUT_BLOCKS: u32 = 144;
 
+/// Has the tracker restore a funding while its inputs are reserved and its channel can be funded.
+struct FundingOwner {
+    backend: Arc<dyn Backend>,
+    follower: Follower,
+    leases: Arc<Mutex<HashMap<Txid, Lease>>>,
+    plan: FundingPlan,
+    slot: Slot,
+}
+
+impl SpendOwner for FundingOwner {
+    fn get_restoration(&self) -> Restoration {
+        let is_leased = (self.leases.lock().get(&self.plan.txid))
+            .is_some_and(|lease| lease.inputs.len() == self.plan.inputs.len());
+        match check_fundable(self.backend.as_ref(), &self.follower, self.slot) {
+            Ok(()) if is_leased => Restoration::Allowed,
+            Err(error) if error.is_unavailable() => Restoration::Deferred,
+            _ => Restoration::Denied,
+        }
+    }
+}
+
+/// Refuses to fund a channel that a rotation has retired, or that its peer may have forgotten.
+fn check_fundable(
+    backend: &dyn Backend,
+    follower: &Follower,
+    slot: Slot,
+) -> Result<(), OnChainError> {
+    if backend.get_cluster().is_retired_slot(slot) {
+        return Err(ClientError::RetiredSlot(slot).into());
+    }
+    let height = (follower.get_height())
+        .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
+    let state = backend.get_known_state(slot);
+    if let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref())
+        && height.saturating_sub(channel.setup.open_height) >= FUNDING_TIMEOUT_BLOCKS
+    {
+        return Err(OnChainError::Refused(format!(
+            "the channel is unfunded {FUNDING_TIMEOUT_BLOCKS} blocks after its opening, so its peer may have forgotten it"
+        )));
+    }
+    Ok(())
+}
+
 impl FundingPlan {
+    fn list_outpoints(&self) -> Vec<OutPoint> {
+        Vec::from_iter(self.inputs.iter().map(|input| input.outpoint))
+    }
+
     /// Returns the plan that [`Self::build_operation`] has stored in `channel`.
     pub fn from_channel(channel: &Channel) -> Option<Self> {
         let terms = channel.funding_terms.as_ref()?;
@@ -111,44 +164,37 @@ impl Wallet {
 
     /// Tells whether a complete view of the wallet lacks an input of `plan` as an unspent output.
     pub fn has_missing_input(&self, plan: &FundingPlan) -> bool {
-        let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
-        self.find_missing_output(&outpoints).is_some()
+        self.find_missing_output(&plan.list_outpoints()).is_some()
     }
 
-    /// Brings `plan` into the mempool at the current feerate. It funds `slot`, which must hold a
-    /// certified commitment 0. Call it after each block until it confirms.
+    /// Reads what the ledger has of `plan`.
+    pub async fn read_funding_status(&self, plan: &FundingPlan) -> SpendStatus {
+        self.tracker
+            .read_status(plan.txid, &plan.list_outpoints())
+            .await
+    }
+
+    /// Passes `plan` to the tracker, and raises its fee to the current estimate. It funds `slot`, which
+    /// must hold a certified commitment 0. Call it after each block until it confirms.
     pub async fn broadcast_funding(
         &self,
         plan: &FundingPlan,
         slot: Slot,
     ) -> Result<(), OnChainError> {
-        let rpc = self.follower.get_rpc();
-        let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
         let is_leased = self.lease_funding_inputs(plan);
-        let spenders = rpc.get_mempool_spenders(&outpoints).await?;
-        if spenders.contains(&Some(plan.txid)) {
-            let funding = rpc.get_transaction(plan.txid).await?;
-            plan.check_transaction(&funding)?;
-            return match self.bump_funding(plan, slot, &funding, true).await {
-                Ok(true) => Ok(()),
-                Ok(false) => {
-                    repeat_funding_relay(rpc, &funding).await;
-                    Ok(())
-                }
-                // No failure of the child is final: the funding can confirm, or just has.
-                Err(error) => Err(OnChainError::Unavailable(format!(
-                    "the ledger has accepted funding {}, but its fee bump failed: {error}",
-                    plan.txid
-                ))),
-            };
+        let status = self.read_funding_status(plan).await;
+        match status {
+            SpendStatus::Unknown(error) => return Err(error.into()),
+            SpendStatus::Accepted { depth: 0, .. } => return self.adopt_funding(plan, slot).await,
+            SpendStatus::Accepted { .. } => return Ok(()),
+            _ => check_fundable(self.backend.as_ref(), &self.follower, slot)?,
         }
-        self.check_fundable(slot)?;
-        if !is_leased
-            || outpoints
-                .iter()
-                .any(|outpoint| self.is_spent_in_block(outpoint))
-        {
-            if let Some(outpoint) = self.find_missing_output(&outpoints) {
+        let is_spent_in_block = matches!(
+            status,
+            SpendStatus::InputSpent { .. } | SpendStatus::Conflict { depth: 1.., .. }
+        );
+        if !is_leased || is_spent_in_block {
+            if let Some(outpoint) = self.find_missing_output(&plan.list_outpoints()) {
                 return Err(OnChainError::Refused(format!(
                     "input {outpoint} of the funding is spent or unconfirmed"
                 )));
@@ -157,9 +203,7 @@ impl Wallet {
                 "another transaction has reserved an input of the funding".into(),
             ));
         }
-        if let Some((outpoint, _)) =
-            (outpoints.iter().zip(spenders)).find(|(_, txid)| txid.is_some())
-        {
+        if let SpendStatus::Conflict { outpoint, .. } = status {
             return Err(OnChainError::Refused(format!(
                 "another transaction in the mempool spends input {outpoint} of the funding"
             )));
@@ -187,13 +231,11 @@ impl Wallet {
         slot: Slot,
         funding: &Transaction,
     ) -> Result<(), OnChainError> {
-        let rpc = self.follower.get_rpc();
-        if let Some(outpoint) = self.find_mempool_conflict(funding, None).await? {
-            return Err(OnChainError::Refused(format!(
-                "another transaction in the mempool spends input {outpoint} of the funding"
-            )));
-        }
-        if let Err(error) = rpc.send_transaction_strictly(funding).await {
+        let spend = self.build_funding_spend(plan, slot, funding.clone(), None);
+        if let Err(error) = self.tracker.submit_spend(spend, None).await {
+            let SubmitError::Ledger(error) = error else {
+                return Err(error.into());
+            };
             let error = OnChainError::from(error);
             // The mempool's lowest feerate may have risen above the plan's.
             match self.bump_funding(plan, slot, funding, false).await {
@@ -206,21 +248,48 @@ impl Wallet {
         Ok(())
     }
 
-    /// Refuses to fund a channel that a rotation has retired, or that its peer may have forgotten.
-    fn check_fundable(&self, slot: Slot) -> Result<(), OnChainError> {
-        if self.backend.get_cluster().is_retired_slot(slot) {
-            return Err(ClientError::RetiredSlot(slot).into());
+    /// Tracks the mempool's funding with its child, which is a new one if it pays less than the estimate.
+    async fn adopt_funding(&self, plan: &FundingPlan, slot: Slot) -> Result<(), OnChainError> {
+        let rpc = self.follower.get_rpc();
+        let funding = rpc.get_transaction(plan.txid).await?;
+        plan.check_transaction(&funding)?;
+        let result = self.bump_funding(plan, slot, &funding, true).await;
+        if !matches!(result, Ok(true)) {
+            let change = OutPoint::new(plan.txid, funding.output.len().saturating_sub(1) as u32);
+            let child = match find_spender(rpc, change).await {
+                Some(txid) => find_transaction(rpc, txid).await,
+                None => None,
+            };
+            (self
+                .tracker
+                .adopt_spend(self.build_funding_spend(plan, slot, funding, child)))
+            .await;
         }
-        let state = self.backend.get_known_state(slot);
-        if let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref())
-            && let Some(height) = self.follower.get_height()
-            && height.saturating_sub(channel.setup.open_height) >= FUNDING_TIMEOUT_BLOCKS
-        {
-            return Err(OnChainError::Refused(format!(
-                "the channel is unfunded {FUNDING_TIMEOUT_BLOCKS} blocks after its opening, so its peer may have forgotten it"
-            )));
-        }
-        Ok(())
+        // No failure of the child is final: the funding can confirm, or just has.
+        result.map(drop).map_err(|error| {
+            OnChainError::Unavailable(format!(
+                "the ledger has accepted funding {}, but its fee bump failed: {error}",
+                plan.txid
+            ))
+        })
+    }
+
+    fn build_funding_spend(
+        &self,
+        plan: &FundingPlan,
+        slot: Slot,
+        transaction: Transaction,
+        child: Option<Transaction>,
+    ) -> TrackedSpend {
+        let owner = FundingOwner {
+            backend: self.backend.clone(),
+            follower: self.follower.clone(),
+            leases: self.funding_leases.clone(),
+            plan: plan.clone(),
+            slot,
+        };
+        let version = SpendVersion { transaction, child };
+        TrackedSpend::new(version, ConflictPolicy::Yield, Arc::new(owner))
     }
 
     /// Broadcasts `funding` with a child if it pays less than the estimate, and tells whether it did.
@@ -294,11 +363,10 @@ impl Wallet {
             account: Account::Wallet,
         };
         let bump = self.backend.sign_spend(request).await?;
-        match is_in_mempool {
-            true => rpc.send_transaction(&bump).await?,
-            false => rpc.submit_package(&[funding, &bump]).await?,
-        }
-        tracing::info!(slot, txid = %bump.compute_txid(), fee_sat, "raised a funding transaction's fee");
+        let txid = bump.compute_txid();
+        let spend = self.build_funding_spend(plan, slot, funding.clone(), Some(bump));
+        self.tracker.submit_spend(spend, None).await?;
+        tracing::info!(slot, %txid, fee_sat, "raised a funding transaction's fee");
         lease.record_spend();
         Ok(true)
     }

@@ -43,14 +43,15 @@ mod shares;
 mod slot_index;
 mod spend_events;
 mod stake;
+pub mod tracker;
 mod wallet;
 pub mod watchtower;
 mod withdrawal;
+mod withdrawal_tracking;
 
 use std::sync::Arc;
 
 use bitcoin::Txid;
-use futures::future::join;
 use lnquorum_client::{Client, RecordedPreimages};
 use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
@@ -252,7 +253,13 @@ impl OnChain {
         let task = AbortOnDropHandle::new(tokio::spawn({
             let scheduler = scheduler.clone();
             async move {
-                join(scheduler.clone().run(), scheduler.import_reserve_outputs()).await;
+                tokio::join!(
+                    biased;
+                    scheduler.clone().run(),
+                    scheduler.import_reserve_outputs(),
+                    scheduler.wallet.tracker.run(),
+                    scheduler.wallet.adopt_withdrawals(config.role),
+                );
             }
         }));
         (
@@ -272,6 +279,11 @@ impl OnChain {
     /// Returns the wallet.
     pub fn get_wallet(&self) -> &Wallet {
         &self.scheduler.wallet
+    }
+
+    /// Returns the tracker of unconfirmed transactions.
+    pub fn get_tracker(&self) -> &tracker::Tracker {
+        &self.scheduler.wallet.tracker
     }
 
     /// Records a certified state. A state older than the recorded one is ignored.

@@ -1,10 +1,14 @@
 //! When the resolver leaves a channel to its mutual close.
 
+use std::sync::Arc;
+
 use bitcoin::{Transaction, Txid};
 use lnquorum_ledger::{RpcClient, RpcError};
 use lnquorum_protocol::Channel;
 
 use crate::OnChainError;
+use crate::mempool::find_transaction;
+use crate::tracker::{ConflictPolicy, Restoration, TrackedSpend, Tracker};
 
 /// A mutual close has no HTLC and so no deadline. One that is expected to confirm within about a
 /// day returns the funds no later than a force close, whose contest delay is at least as long.
@@ -32,22 +36,44 @@ pub async fn is_viable_mutual_close(
     Ok(is_paid && is_mutual_close(channel, &transaction))
 }
 
+/// Has `tracker` announce the mempool's `txid`, for which the resolver waits, if it is a mutual close.
+pub(super) async fn adopt_mutual_close(
+    tracker: &Tracker,
+    rpc: &RpcClient,
+    channel: &Channel,
+    txid: Txid,
+) {
+    if let Some(transaction) = find_transaction(rpc, txid).await
+        && is_mutual_close(channel, &transaction)
+    {
+        tracker
+            .adopt_spend(build_announced_spend(transaction))
+            .await;
+    }
+}
+
+/// After an eviction, the resolver's next pass chooses between this close and a commitment.
+fn build_announced_spend(transaction: Transaction) -> TrackedSpend {
+    TrackedSpend::new(
+        transaction,
+        ConflictPolicy::Replace,
+        Arc::new(Restoration::Denied),
+    )
+}
+
 /// Broadcasts the mutual close `disconnected`, which a reorganization has removed from the chain.
 pub(super) async fn restore_mutual_close(
-    rpc: &RpcClient,
+    tracker: &Tracker,
     disconnected: Option<&Transaction>,
 ) -> Result<Txid, OnChainError> {
     let transaction = disconnected
         .ok_or_else(|| OnChainError::AwaitingBlock("the mempool has no mutual close".into()))?;
     let txid = transaction.compute_txid();
-    match rpc
-        .send_transaction(transaction)
-        .await
-        .map_err(OnChainError::from)
-    {
+    let spend = build_announced_spend(transaction.clone());
+    match (tracker.submit_spend(spend, None).await).map_err(OnChainError::from) {
         Err(error) if !error.is_unavailable() => Err(OnChainError::AwaitingBlock(format!(
             "the mempool rejects mutual close {txid}: {error}"
         ))),
-        result => result.map(|()| txid),
+        result => result,
     }
 }

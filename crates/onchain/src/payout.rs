@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Script, ScriptBuf, Transaction, Txid};
 use lnquorum_ledger::MempoolEntry;
@@ -17,6 +18,7 @@ use lnquorum_protocol::{Limits, RecoveryPlan};
 
 use crate::fees::{FeeTarget, compute_fee_sat};
 use crate::mempool::find_spender;
+use crate::tracker::{ConflictPolicy, Restoration, TrackedSpend};
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
@@ -119,7 +121,7 @@ impl DrainPass<'_> {
         let unspent = (inputs.into_iter().zip(spenders))
             .filter_map(|(input, spender)| spender.is_none().then_some(input));
         let target = FeeTarget::new(self.feerate, None, None);
-        (self.send_payout(account, &Vec::from_iter(unspent), target)).await
+        (self.send_payout(account, &Vec::from_iter(unspent), target, None)).await
     }
 
     /// Makes the inputs of the mempool's `txid` leave the accounts at the estimate.
@@ -145,14 +147,28 @@ impl DrainPass<'_> {
             Some(parent.map_or(target, |parent| target.with_fee_parent(parent)))
         };
         let target = build_target(self.feerate);
+        // The sweep waits for each of these, but a payout to a superseded destination should not confirm.
+        if !is_payout || original.output[0].script_pubkey == *self.destination {
+            (self
+                .wallet
+                .tracker
+                .adopt_spend(build_announced_spend(original.clone())))
+            .await;
+        }
         if is_payout {
-            if self.send_payout(account, &inputs, target).await? {
+            if self
+                .send_payout(account, &inputs, target, Some(txid))
+                .await?
+            {
                 return Ok(());
             }
             if original.output[0].script_pubkey != *self.destination {
                 let min_per_kwu = entry.compute_feerate().to_sat_per_kwu() + 1;
                 let min_target = build_target(FeeRate::from_sat_per_kwu(min_per_kwu));
-                if self.send_payout(account, &inputs, min_target).await? {
+                if self
+                    .send_payout(account, &inputs, min_target, Some(txid))
+                    .await?
+                {
                     return Ok(());
                 }
             } else if target.is_none() {
@@ -170,7 +186,11 @@ impl DrainPass<'_> {
         let reserve_script = &self.wallet.get_coins(Account::FeeReserve).script;
         let is_split = account == Account::FeeReserve
             && (original.output.iter()).all(|output| output.script_pubkey == *reserve_script);
-        if (is_funding || is_split) && self.send_payout(account, &inputs, target).await? {
+        if (is_funding || is_split)
+            && self
+                .send_payout(account, &inputs, target, Some(txid))
+                .await?
+        {
             tracing::info!(%txid, "a payout has replaced this underpaying funding or split");
             return Ok(());
         }
@@ -225,7 +245,7 @@ impl DrainPass<'_> {
             if !has_child
                 && let Some(batch) = partition_inputs(inputs, self.feerate, &self.limits).first()
             {
-                has_child = self.send_payout(account, batch, target).await?;
+                has_child = self.send_payout(account, batch, target, None).await?;
             }
         }
         Ok(has_child)
@@ -239,6 +259,7 @@ impl DrainPass<'_> {
         account: Account,
         inputs: &[WalletInput],
         target: Option<FeeTarget>,
+        replaced_txid: Option<Txid>,
     ) -> Result<bool, OnChainError> {
         let wallet = self.wallet;
         let Some(target) = target else {
@@ -257,11 +278,21 @@ impl DrainPass<'_> {
             account,
         };
         let transaction = wallet.backend.sign_spend(request).await?;
-        (wallet.follower.get_rpc().send_transaction(&transaction)).await?;
+        let spend = build_announced_spend(transaction);
+        let txid = wallet.tracker.submit_spend(spend, replaced_txid).await?;
         lease.record_spend();
-        self.drain.payout_txids.push(transaction.compute_txid());
+        self.drain.payout_txids.push(txid);
         Ok(true)
     }
+}
+
+/// After an eviction, the next [`Wallet::drain`] pays the inputs out at the current estimate.
+fn build_announced_spend(transaction: Transaction) -> TrackedSpend {
+    TrackedSpend::new(
+        transaction,
+        ConflictPolicy::Yield,
+        Arc::new(Restoration::Denied),
+    )
 }
 
 /// Returns the subset of `inputs` that pays the most to the destination within `limits`, and its fee.

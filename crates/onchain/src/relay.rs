@@ -1,14 +1,13 @@
-//! Repeated announcements. bitcoind announces a transaction once, and miners may have lost it.
+//! Repeated announcements of claims. bitcoind announces a transaction once, and miners may have lost it.
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_ledger::RpcClient;
+use bitcoin::{Transaction, Txid};
 use lnquorum_protocol::spend::Account;
 use parking_lot::Mutex;
 
 use crate::broadcast::Broadcaster;
-use crate::mempool::{find_spender, find_transaction};
+use crate::mempool::find_transaction;
 
 const RELAY_INTERVAL_BLOCKS: u32 = 6;
 
@@ -27,17 +26,6 @@ impl RelayHeights {
         heights.retain(|_, relay_height| is_recent(relay_height));
         heights.insert(txid, height);
         true
-    }
-}
-
-/// Submits the mempool's `funding` again, and then the spend of its change, which may pay for it.
-pub(super) async fn repeat_funding_relay(rpc: &RpcClient, funding: &Transaction) {
-    drop(rpc.send_transaction(funding).await);
-    let vout = funding.output.len().saturating_sub(1) as u32;
-    if let Some(txid) = find_spender(rpc, OutPoint::new(funding.compute_txid(), vout)).await
-        && let Some(child) = find_transaction(rpc, txid).await
-    {
-        drop(rpc.send_transaction(&child).await);
     }
 }
 

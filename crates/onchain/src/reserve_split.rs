@@ -4,6 +4,8 @@
 //! An unconfirmed transaction holds its whole input, and its fee cannot be lowered. So a close that
 //! does not confirm must find an input that is not much larger than its fee.
 
+use std::sync::Arc;
+
 use bitcoin::{FeeRate, OutPoint, Script, Transaction, Txid};
 use lnquorum_ledger::{LedgerView, MempoolEntry};
 use lnquorum_protocol::spend::{
@@ -16,6 +18,7 @@ use crate::escalation::MIN_URGENT_FACTOR;
 use crate::fees::{FeeEstimator, INCREMENTAL_FEERATE, compute_fee_sat};
 use crate::mempool::{find_entry, find_spender, find_transaction};
 use crate::scheduler::Scheduler;
+use crate::tracker::{ConflictPolicy, Restoration, TrackedSpend};
 use crate::wallet::Wallet;
 use crate::{OnChainError, Role};
 
@@ -310,16 +313,16 @@ impl Wallet {
         let transaction = self.backend.sign_spend(request).await?;
         // The lease begins after the voters have answered, so that no claim waits for them.
         let mut lease = self.get_coins(Account::FeeReserve).lease_inputs(inputs);
-        if lease.inputs.is_empty() && !is_leased
-            || (self.find_mempool_conflict(&transaction, replaced).await?).is_some()
-        {
+        if lease.inputs.is_empty() && !is_leased {
             return Err(OnChainError::Unavailable(
                 "another transaction spends the input of the split".into(),
             ));
         }
-        (self.follower.get_rpc().send_transaction(&transaction)).await?;
+        let owner = Arc::new(Restoration::Denied);
+        let spend = TrackedSpend::new(transaction, ConflictPolicy::Yield, owner);
+        let txid = self.tracker.submit_spend(spend, replaced).await?;
         lease.record_spend();
-        tracing::info!(txid = %transaction.compute_txid(), fee_sat, "broadcast a split of the fee reserve");
+        tracing::info!(%txid, fee_sat, "broadcast a split of the fee reserve");
         Ok(())
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, Script, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
-use lnquorum_ledger::{Follower, LedgerView, RpcError};
+use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::{
     Account, WalletInput, build_funding_transaction, compute_wallet_spend_weight,
 };
@@ -14,9 +14,10 @@ use parking_lot::Mutex;
 
 use crate::budget::FeeBudget;
 use crate::change_split::OutputShortage;
-use crate::coins::{Coins, Lease, Unconfirmed};
+use crate::coins::{Coins, Lease, MAX_SELECTED_COUNT, Unconfirmed};
 use crate::fee_lock::FeeLocker;
 use crate::fees::compute_fee_sat;
+use crate::tracker::Tracker;
 use crate::{Backend, OnChainError};
 
 /// The smallest taproot output that the mempool accepts.
@@ -43,13 +44,14 @@ pub struct FundingPlan {
 pub struct Wallet {
     pub(super) backend: Arc<dyn Backend>,
     pub(super) follower: Follower,
+    pub(super) tracker: Tracker,
     coins: Arc<Coins>,
     /// In the order of [`Account::ALL`].
     account_coins: [Arc<Coins>; Account::ALL.len()],
     pub(super) fee_budget: FeeBudget,
     pub(super) fee_locker: FeeLocker,
     pub(super) output_shortage: Mutex<OutputShortage>,
-    pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
+    pub(super) funding_leases: Arc<Mutex<HashMap<Txid, Lease>>>,
     /// For the input of each split that a close's share has paid, the close's contested output and the fee.
     pub(super) shared_split_fees_sat: Mutex<HashMap<OutPoint, (OutPoint, u64)>>,
 }
@@ -64,6 +66,7 @@ impl Wallet {
         });
         Self {
             fee_locker: FeeLocker::new(backend.clone(), follower.clone()),
+            tracker: Tracker::new(backend.clone(), follower.clone()),
             backend,
             coins: account_coins[Account::Wallet as usize].clone(),
             fee_budget: FeeBudget::new(
@@ -73,7 +76,7 @@ impl Wallet {
             account_coins,
             follower,
             output_shortage: Mutex::default(),
-            funding_leases: Mutex::default(),
+            funding_leases: Arc::default(),
             shared_split_fees_sat: Mutex::default(),
         }
     }
@@ -111,7 +114,8 @@ impl Wallet {
         let mut lease = self.coins.lease_inputs([]);
         let fee_sat = self
             .select_inputs(&mut lease, required_sat, output_count + 1, max_fee_sat)
-            .await?;
+            .await
+            .map_err(|error| self.explain_shortage(error))?;
         let transaction = build_funding_transaction(
             self.backend.get_cluster(),
             funding_outputs,
@@ -178,21 +182,20 @@ impl Wallet {
         self.funding_leases.lock().remove(&plan.txid);
     }
 
-    /// Returns an input of `transaction` that another transaction than it or `replaced` spends in the
-    /// mempool. Signing takes time, so call this directly before the broadcast.
-    pub(super) async fn find_mempool_conflict(
-        &self,
-        transaction: &Transaction,
-        replaced: Option<Txid>,
-    ) -> Result<Option<OutPoint>, RpcError> {
-        let outpoints = Vec::from_iter(transaction.input.iter().map(|input| input.previous_output));
-        let spenders = (self.follower.get_rpc().get_mempool_spenders(&outpoints)).await?;
-        let allowed_spenders = [None, Some(transaction.compute_txid()), replaced];
-        Ok(
-            (outpoints.into_iter().zip(spenders)).find_map(|(outpoint, spender)| {
-                (!allowed_spenders.contains(&spender)).then_some(outpoint)
-            }),
-        )
+    /// Replaces [`OnChainError::InsufficientFunds`] if the wallet's balance suffices.
+    fn explain_shortage(&self, error: OnChainError) -> OnChainError {
+        let balance_sat = self.get_balance_sat(Account::Wallet);
+        match error {
+            OnChainError::InsufficientFunds { .. } if !self.follower.is_balance_known() => {
+                OnChainError::Unavailable("the scan for the wallet's outputs has not ended".into())
+            }
+            OnChainError::InsufficientFunds { required_sat } if required_sat <= balance_sat => {
+                OnChainError::Refused(format!(
+                    "the funding needs {required_sat} sat and the wallet has {balance_sat} sat, but in no usable outputs: a funding spends at most {MAX_SELECTED_COUNT} confirmed outputs that no unconfirmed transaction uses; repeat it once the earlier fundings and withdrawals have confirmed"
+                ))
+            }
+            error => error,
+        }
     }
 
     /// Extends `lease` to cover `required_sat` and the fee, and returns the fee.

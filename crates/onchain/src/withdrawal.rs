@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_ledger::{ConfirmedSpend, FeeEstimate, RpcError, error_code};
+use lnquorum_ledger::{FeeEstimate, RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
 use crate::fees::FeeTarget;
+use crate::tracker::{ChainSnapshot, SpendStatus, SubmitError};
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
@@ -149,7 +150,7 @@ enum PartStatus {
 impl Wallet {
     /// Signs and broadcasts the transactions that `approval` allows. One that the mempool has is
     /// replaced once the estimate is above its feerate, within the approval's fee. If the approval has
-    /// expired at the Unix time `now_s`, this only reads the ledger.
+    /// expired at the Unix time `now_s`, this signs nothing. The tracker takes over what the mempool has.
     pub async fn withdraw(
         &self,
         approval: Approval,
@@ -274,13 +275,16 @@ impl Wallet {
             signed.extend(result.map(|result| (part, status, replaced, result)));
         }
         for (part, status, replaced, (transaction, mut lease)) in signed {
-            if (self.find_mempool_conflict(&transaction, replaced).await?).is_some() {
-                return Err(WithdrawalError::Reserved);
-            }
-            if let Err(error) = rpc.send_transaction_strictly(&transaction).await {
-                // Inputs are also missing once another version of this transaction has confirmed.
-                *has_effect = error.get_code() != Some(error_code::REJECTED);
-                return Err(error.into());
+            let spend = self.build_withdrawal_spend(part.account, transaction.clone());
+            match self.tracker.submit_spend(spend, replaced).await {
+                Ok(_) => {}
+                Err(SubmitError::Conflict(_)) => return Err(WithdrawalError::Reserved),
+                Err(SubmitError::UnreadMempool(error)) => return Err(error.into()),
+                Err(SubmitError::Ledger(error)) => {
+                    // Inputs are also missing once another version of this transaction has confirmed.
+                    *has_effect = error.get_code() != Some(error_code::REJECTED);
+                    return Err(error.into());
+                }
             }
             *status = (self.find_transfer_status(withdrawal, part, &transaction, 0))
                 .unwrap_or(PartStatus::InMempool(transaction.compute_txid()));
@@ -400,56 +404,51 @@ impl Wallet {
         })
     }
 
-    /// The mempool is asked first, so a spend that confirms between the calls is seen by one of them.
+    /// Also passes the parts that the mempool has to the tracker, which may be of a new process.
     async fn read_part_statuses(
         &self,
         withdrawal: &Withdrawal,
     ) -> Result<Vec<PartStatus>, RpcError> {
-        let rpc = self.follower.get_rpc();
-        let (mut mempool_spends, mut searched_outpoints) = (Vec::new(), Vec::new());
-        for part in &withdrawal.parts {
-            let outpoints = Vec::from_iter(part.inputs.iter().map(|input| input.outpoint));
-            let spenders = rpc.get_mempool_spenders(&outpoints).await?;
-            let mut spends = outpoints.iter().zip(spenders);
-            match spends.find_map(|(outpoint, txid)| Some((*outpoint, txid?))) {
-                Some((outpoint, txid)) => {
-                    let transaction = rpc.get_transaction(txid).await?.into();
-                    mempool_spends.push((
-                        outpoint,
-                        ConfirmedSpend {
-                            transaction,
-                            depth: 0,
+        let input_lists = Vec::from_iter(
+            withdrawal
+                .parts
+                .iter()
+                .map(|part| Vec::from_iter(part.inputs.iter().map(|input| input.outpoint))),
+        );
+        let snapshot = ChainSnapshot::search_spends(self.follower.get_rpc(), &input_lists).await?;
+        let mut statuses = Vec::new();
+        for (part, outpoints) in withdrawal.parts.iter().zip(&input_lists) {
+            let find_status = |txid, depth| {
+                let transaction = snapshot.transactions.get(&txid)?;
+                (self.find_transfer_status(withdrawal, part, transaction, depth)).or_else(|| {
+                    let paid_sat = get_paid_sat(withdrawal, part, transaction)?;
+                    Some(match depth {
+                        0 => PartStatus::InMempool(txid),
+                        _ => PartStatus::Confirmed {
+                            txid,
+                            paid_sat,
+                            depth,
                         },
-                    ));
-                }
-                None => searched_outpoints.extend(outpoints),
-            }
-        }
-        let mut spends = rpc.find_confirmed_spends(&searched_outpoints).await?;
-        spends.extend(mempool_spends);
-        let get_status = |part: &WithdrawalPart| {
-            let spend =
-                (part.inputs.iter()).find_map(|input| spends.get_key_value(&input.outpoint));
-            let Some((&outpoint, spend)) = spend else {
-                return PartStatus::Unspent;
+                    })
+                })
             };
-            let (txid, depth) = (spend.transaction.compute_txid(), spend.depth);
-            if let Some(status) =
-                self.find_transfer_status(withdrawal, part, &spend.transaction, depth)
-            {
-                return status;
+            let status = snapshot.compute_status(outpoints, |txid| find_status(txid, 0).is_some());
+            if let SpendStatus::Accepted { txid, depth: 0 } = status {
+                let transaction = Transaction::clone(&snapshot.transactions[&txid]);
+                let spend = self.build_withdrawal_spend(part.account, transaction);
+                self.tracker.adopt_spend(spend).await;
             }
-            match get_paid_sat(withdrawal, part, &spend.transaction) {
-                None => PartStatus::Conflict { outpoint, depth },
-                Some(_) if depth == 0 => PartStatus::InMempool(txid),
-                Some(paid_sat) => PartStatus::Confirmed {
-                    txid,
-                    paid_sat,
-                    depth,
-                },
-            }
-        };
-        Ok(withdrawal.parts.iter().map(get_status).collect())
+            statuses.extend(match status {
+                SpendStatus::Unknown(error) => return Err(error),
+                SpendStatus::Absent | SpendStatus::NotInMempool => Some(PartStatus::Unspent),
+                SpendStatus::Accepted { txid, depth } => find_status(txid, depth),
+                SpendStatus::Conflict { outpoint, depth }
+                | SpendStatus::InputSpent { outpoint, depth } => {
+                    Some(PartStatus::Conflict { outpoint, depth })
+                }
+            });
+        }
+        Ok(statuses)
     }
 }
 

@@ -17,16 +17,19 @@ def check_open_height():
         cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         cluster.start_gateway()
-        first = GatewayChannel(cluster, is_activated=False)
+        cluster.call_gateway("ListOutputs")
         if not IS_CONTROL:
             ledger.fix_tip(cluster.get_height())
             time.sleep(1)
         cluster.mine_blocks(20)
-        # The flag shows that the gateway has the voters' height.
-        poll_until(lambda: first.call_slot("GetChannel").is_ledger_stale != IS_CONTROL, 30)
-        height = cluster.get_height()
-        open_height = GatewayChannel(cluster, is_activated=False).call_slot("GetChannel").open_height
-        return open_height >= height, f"an open_height of at least {height}", f"{open_height=}"
+        height, open_heights = cluster.get_height(), []
+
+        def open_channel():
+            open_heights.append(GatewayChannel(cluster, is_activated=False).call_slot("GetChannel").open_height)
+            return open_heights[-1] >= height
+
+        # The gateway learns the voters' height from their periodic statuses.
+        return poll_until(open_channel, 15), f"an open_height of at least {height}", open_heights[-1]
 
 
 run_check(check_open_height)

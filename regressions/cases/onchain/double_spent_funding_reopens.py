@@ -20,6 +20,8 @@ def check_abandonment(cluster, is_control):
     txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     withdrawal = cluster.call_ledger("getrawtransaction", txid)
     cluster.call_ledger("simevict", txid)
+    # A running node would restore the withdrawal.
+    cluster.restart_node()
     cluster.fund_script(cluster.get_account_script(), 2_000_000)
     cluster.mine_and_wait(1)
     # The funding spends both outputs, and the withdrawal only the first.

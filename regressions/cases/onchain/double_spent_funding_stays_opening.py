@@ -19,6 +19,8 @@ def check_abandonment(cluster, is_control):
     txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     withdrawal = cluster.call_ledger("getrawtransaction", txid)
     cluster.call_ledger("simevict", txid)
+    # A running node would restore the withdrawal.
+    cluster.restart_node()
     cluster.mine_and_wait(1)
     channel = start_funding(cluster, 1_000_000)
     if is_control:

@@ -17,6 +17,8 @@ def check_withdrawal(cluster, is_control):
     channel = start_funding(cluster, 1_000_000)
     cluster.amend_limits("anchor_reserve_sat=2500000")
     cluster.call_ledger("simevict", channel.peer.funding_txid[::-1].hex())
+    # A running node would restore the transaction that it has signed.
+    cluster.restart_node()
 
     def run_withdrawal():
         return run_node_command(cluster, "wallet", "withdraw", "--approval", approval)[0]

@@ -1,43 +1,50 @@
-//! Keeps a signed mutual close in the mempool until it confirms, with or without the peer.
+//! Has the tracker keep a signed mutual close in the mempool until it confirms, with or without the peer.
 
 use std::cmp::Reverse;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
 use lnquorum_channel::Side;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_ledger::RpcError;
-use lnquorum_protocol::ledger::LedgerView;
-use tokio::time::Instant;
+use lnquorum_onchain::tracker::{ConflictPolicy, Restoration, SpendOwner, TrackedSpend};
+use parking_lot::Mutex;
 
-use super::{Annotation, ChannelTask, Interruption};
+use super::{Annotation, ChannelHandle, ChannelTask, Interruption};
 use crate::control::ControlError;
 
-/// The interval between broadcasts while the ledger accepts no closing transaction.
-const BROADCAST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The last broadcast of the stored closing transactions.
+/// The owner of the stored closing transactions.
 pub(super) struct ClosingBroadcast {
-    height: Option<u32>,
-    attempted_at: Instant,
-    result: Result<AcceptedClosing, RpcError>,
+    handle: Arc<ChannelHandle>,
+    fees_sat: BTreeMap<Txid, u64>,
+    outcome: Mutex<Option<Result<Txid, RpcError>>>,
 }
 
-/// A closing transaction that is in the mempool or in a block.
-#[derive(Clone, Copy)]
-pub(super) struct AcceptedClosing {
-    txid: Txid,
-    pub fee_sat: u64,
+impl SpendOwner for ClosingBroadcast {
+    /// Once the channel closes on the ledger, the resolver chooses its transaction.
+    fn get_restoration(&self) -> Restoration {
+        match self.handle.is_closing() {
+            true => Restoration::Denied,
+            false => Restoration::Allowed,
+        }
+    }
+
+    fn record_outcome(&self, outcome: Result<Txid, RpcError>) {
+        if let Err(error) = &outcome {
+            tracing::warn!(channel_id = %self.handle.id, %error, "the ledger did not accept a closing transaction");
+        }
+        *self.outcome.lock() = Some(outcome);
+        self.handle.wake_task();
+    }
 }
 
 impl ChannelTask {
-    pub(super) fn get_accepted_closing(&self) -> Option<AcceptedClosing> {
-        self.closing_broadcast
-            .as_ref()?
-            .result
-            .as_ref()
-            .ok()
-            .copied()
+    /// Returns the fee of the stored closing transaction that is in the mempool or in a block.
+    pub(super) fn get_accepted_closing_fee_sat(&self) -> Option<u64> {
+        let broadcast = self.closing_broadcast.as_ref()?;
+        let txid = broadcast.outcome.lock().clone()?.ok()?;
+        broadcast.fees_sat.get(&txid).copied()
     }
 
     /// Broadcasts a newly signed `transaction`. Stores it as that of `closer` if the ledger accepts
@@ -47,8 +54,18 @@ impl ChannelTask {
         closer: Side,
         transaction: Transaction,
     ) -> Result<(), Interruption> {
-        let result = self.send_closing(&transaction).await;
-        if result.is_err() && self.get_accepted_closing().is_some() {
+        let owner = Arc::new(Restoration::Denied);
+        let spend = TrackedSpend::new(transaction.clone(), ConflictPolicy::Replace, owner);
+        let result = self
+            .node
+            .onchain
+            .get_tracker()
+            .submit_spend(spend, None)
+            .await;
+        if let Err(error) = &result
+            && self.get_accepted_closing_fee_sat().is_some()
+        {
+            tracing::warn!(channel_id = %self.handle.id, %error, "the ledger did not accept a replacement of the closing transaction");
             return Ok(());
         }
         Annotation::update(&self.node.client, self.handle.slot, |annotation| {
@@ -63,67 +80,51 @@ impl ChannelTask {
             }
         })
         .await?;
-        self.record_broadcast(result);
+        self.closing_broadcast = None;
+        self.track_closings().await;
         Ok(())
     }
 
-    /// Broadcasts the stored transaction with the highest fee that the ledger accepts, once a block.
-    pub(super) async fn rebroadcast_closing(&mut self) {
-        let is_due = self.closing_broadcast.as_ref().is_none_or(|last| {
-            last.height != self.node.follower.get_height()
-                || (last.result.is_err() && last.attempted_at.elapsed() >= BROADCAST_RETRY_INTERVAL)
-        });
-        if is_due {
-            let annotation = Annotation::load(&self.node.client, self.handle.slot);
-            let stored = [annotation.remote_closing, annotation.local_closing];
-            let mut transactions = Vec::from_iter(stored.into_iter().flatten());
-            transactions.sort_by_key(|stored| Reverse(self.compute_closing_fee_sat(&stored.0)));
-            for Consensus(transaction) in transactions {
-                let result = self.send_closing(&transaction).await;
-                self.record_broadcast(result);
-                if self.get_accepted_closing().is_some() {
-                    break;
-                }
-            }
+    /// Passes the stored transactions to the tracker, the highest fee first, unless it has them.
+    pub(super) async fn track_closings(&mut self) {
+        if self.closing_broadcast.is_some() {
+            return;
         }
-        if let Some(last) = &self.closing_broadcast
-            && last.result.is_err()
-        {
-            self.schedule_wakeup(last.attempted_at + BROADCAST_RETRY_INTERVAL);
+        let annotation = Annotation::load(&self.node.client, self.handle.slot);
+        let stored = [annotation.remote_closing, annotation.local_closing];
+        let mut transactions = Vec::from_iter(stored.into_iter().flatten().map(|stored| stored.0));
+        transactions.sort_by_key(|transaction| Reverse(self.compute_closing_fee_sat(transaction)));
+        let fees_sat = (transactions.iter()).map(|transaction| {
+            (
+                transaction.compute_txid(),
+                self.compute_closing_fee_sat(transaction),
+            )
+        });
+        let owner = Arc::new(ClosingBroadcast {
+            handle: self.handle.clone(),
+            fees_sat: fees_sat.collect(),
+            outcome: Mutex::default(),
+        });
+        let mut transactions = transactions.into_iter();
+        if let Some(preferred) = transactions.next() {
+            let spend = TrackedSpend::new(preferred, ConflictPolicy::Replace, owner.clone());
+            let spend = transactions.fold(spend, TrackedSpend::with_fallback);
+            self.node.onchain.get_tracker().track_spend(spend).await;
+            self.closing_broadcast = Some(owner);
         }
     }
 
     /// Answers the operator's requests with the result of the last broadcast, if there was one.
     pub(super) fn report_closing(&mut self) {
-        let answer = match self.closing_broadcast.as_ref().map(|last| &last.result) {
+        let broadcast = self.closing_broadcast.as_ref();
+        let answer = match broadcast.and_then(|broadcast| broadcast.outcome.lock().clone()) {
             None => return,
-            Some(Ok(accepted)) => Ok(accepted.txid),
+            Some(Ok(txid)) => Ok(txid),
             Some(Err(error)) => Err(ControlError::Refused(format!(
                 "the ledger did not accept the closing transaction: {error}"
             ))),
         };
         self.answer_close_requests(answer);
-    }
-
-    async fn send_closing(&self, transaction: &Transaction) -> Result<AcceptedClosing, RpcError> {
-        let txid = transaction.compute_txid();
-        if let Err(error) = (self.node.follower.get_rpc())
-            .send_transaction(transaction)
-            .await
-        {
-            tracing::warn!(channel_id = %self.handle.id, %txid, %error, "the ledger did not accept a closing transaction");
-            return Err(error);
-        }
-        let fee_sat = self.compute_closing_fee_sat(transaction);
-        Ok(AcceptedClosing { txid, fee_sat })
-    }
-
-    fn record_broadcast(&mut self, result: Result<AcceptedClosing, RpcError>) {
-        self.closing_broadcast = Some(Box::new(ClosingBroadcast {
-            height: self.node.follower.get_height(),
-            attempted_at: Instant::now(),
-            result,
-        }));
     }
 
     fn compute_closing_fee_sat(&self, transaction: &Transaction) -> u64 {

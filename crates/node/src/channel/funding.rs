@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_client::StepRequest;
+use lnquorum_onchain::tracker::SpendStatus;
 use lnquorum_onchain::{FUNDING_TIMEOUT_BLOCKS, FundingPlan};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{FundingTerms, Operation, Phase};
@@ -15,7 +16,7 @@ impl ChannelTask {
         self.get_channel().phase == Phase::Opening
     }
 
-    /// Makes sure, once for each block, that our funding transaction is in the mempool and pays enough.
+    /// Makes sure, once for each block, that the tracker has our funding transaction, and that it pays enough.
     /// After the timeout it only bumps one that the mempool has: the peer may have forgotten the channel.
     pub(super) async fn broadcast_funding(&mut self) {
         let height = self.node.follower.get_height();
@@ -33,17 +34,11 @@ impl ChannelTask {
         }
         let may_be_timed_out = height.is_none_or(|height| height >= self.get_timeout_height());
         if may_be_timed_out {
-            let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
-            let spenders = (self
-                .node
-                .follower
-                .get_rpc()
-                .get_mempool_spenders(&outpoints))
-            .await;
-            if !(spenders.as_ref()).is_ok_and(|spenders| spenders.contains(&Some(plan.txid))) {
-                // Only a successful read shows that the mempool lacks the funding.
+            let status = wallet.read_funding_status(plan).await;
+            if !matches!(status, SpendStatus::Accepted { .. }) {
                 if height.is_some() {
-                    (self.is_funding_broadcast, self.funding_height) = (spenders.is_err(), None);
+                    self.is_funding_broadcast = matches!(status, SpendStatus::Unknown(_));
+                    self.funding_height = None;
                 }
                 self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
                 return;

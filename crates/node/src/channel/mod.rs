@@ -78,7 +78,7 @@ pub(crate) struct ChannelTask {
     routes: BTreeMap<u64, RouteEntry>,
     close_replies: Vec<oneshot::Sender<Result<Txid, ControlError>>>,
     /// `None` before the first broadcast of a mutual close, and when the next one is due at once.
-    closing_broadcast: Option<Box<ClosingBroadcast>>,
+    closing_broadcast: Option<Arc<ClosingBroadcast>>,
     /// The evidence of a closing transaction at depth.
     close_evidence: Option<Box<Evidence>>,
     rejections: Rejections,

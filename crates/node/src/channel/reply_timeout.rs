@@ -81,7 +81,7 @@ impl ChannelTask {
         let is_owed = match self.get_channel().phase {
             Phase::Opening => get_depth() > 0,
             Phase::Ready => true,
-            Phase::Shutdown => self.get_accepted_closing().is_none(),
+            Phase::Shutdown => self.get_accepted_closing_fee_sat().is_none(),
         };
         is_owed.then_some("channel_reestablish")
     }

@@ -110,7 +110,7 @@ impl ChannelTask {
         if !self.note.is_shutting_down {
             return Ok(false);
         }
-        self.rebroadcast_closing().await;
+        self.track_closings().await;
         let has_advanced = self.advance_negotiation().await?;
         if !has_advanced && !self.is_awaiting_closing_sig() {
             self.report_closing();
@@ -127,7 +127,7 @@ impl ChannelTask {
         let is_awaiting_shutdown = negotiation.first_late_htlc_id.is_some()
             && negotiation.remote_script.is_none()
             && self.get_channel().htlcs.is_empty()
-            && self.get_accepted_closing().is_none();
+            && self.get_accepted_closing_fee_sat().is_none();
         is_awaiting_shutdown.then_some("shutdown")
     }
 
@@ -135,8 +135,7 @@ impl ChannelTask {
     fn is_awaiting_closing_sig(&self) -> bool {
         let proposed =
             (self.session.as_ref()).and_then(|session| session.negotiation.proposed.as_ref());
-        proposed.map(|proposal| proposal.terms.fee_sat)
-            > self.get_accepted_closing().map(|accepted| accepted.fee_sat)
+        proposed.map(|proposal| proposal.terms.fee_sat) > self.get_accepted_closing_fee_sat()
     }
 
     async fn advance_negotiation(&mut self) -> Result<bool, Interruption> {
@@ -232,12 +231,12 @@ impl ChannelTask {
         }
         negotiation.proposed.is_none()
             && (!self.close_replies.is_empty()
-                || (now >= deadline && self.get_accepted_closing().is_none()))
+                || (now >= deadline && self.get_accepted_closing_fee_sat().is_none()))
     }
 
     /// Returns the estimated fee, unless it is too low to replace the ledger's closing transaction.
     async fn select_closing_fee_sat(&self, closee_script: &ScriptBuf) -> Option<u64> {
-        let accepted = self.get_accepted_closing();
+        let accepted = self.get_accepted_closing_fee_sat();
         let rpc = self.node.follower.get_rpc();
         let feerate_per_kw = match rpc.get_fee_estimate(CLOSING_TARGET_BLOCKS).await {
             Ok(estimate) if accepted.is_some() => estimate.get_lower_bound().to_sat_per_kwu(),
@@ -258,7 +257,7 @@ impl ChannelTask {
             fee_sat = fee_sat.min(balance_sat - dust_limit_sat);
         }
         // BIP 125: a replacement also pays 1 sat/vB for its own relay.
-        (accepted.is_none_or(|accepted| fee_sat >= accepted.fee_sat + vsize)).then_some(fee_sat)
+        (accepted.is_none_or(|accepted_sat| fee_sat >= accepted_sat + vsize)).then_some(fee_sat)
     }
 
     /// Sends `closing_complete`. Returns `false` if the peer has supplied no nonce, if our balance
@@ -283,7 +282,7 @@ impl ChannelTask {
             closer_and_closee: None,
         };
         let terms = self.build_proposal(Side::Local, &complete)?;
-        let has_accepted_closing = self.get_accepted_closing().is_some();
+        let has_accepted_closing = self.get_accepted_closing_fee_sat().is_some();
         let variants = match terms.list_closer_variants() {
             Ok(variants) => variants,
             Err(_) if has_accepted_closing => return Ok(false),

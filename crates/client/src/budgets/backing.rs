@@ -1,19 +1,25 @@
 //! The calls that back a forward or a received payment: with budgets, or within `max_unbudgeted_sat`.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::{
-    Backing, Channel, LiveHtlc, Operation, Refusal, Route, Rule, Slot, SlotState, Source, Ticket,
+    Backing, BudgetId, Channel, LiveHtlc, Operation, Refusal, Route, Rule, Slot, SlotState, Source, Ticket,
     Update, needs_budget,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::STATEMENT_TIMEOUT;
+use super::{BudgetIndex, STATEMENT_TIMEOUT};
 use super::requests::{BudgetNeed, ProposedRequests, QuotaCheck};
 use super::unbudgeted::UnbudgetedHtlc;
 use crate::Client;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::steps::driver::StepDriver;
+
+/// How long an HTLC that gets no outputs waits for the budgets that are ending.
+const END_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How far the budget of a received payment's part has come.
 pub(super) enum PartStatus {
@@ -46,10 +52,8 @@ impl Client {
             amount_msat,
             cltv_expiry: 0,
         };
-        self.check_need(
-            &latest,
-            &self.describe_need(latest.get_channel()?, htlc, Some(route)),
-        )
+        let need = self.describe_need(latest.get_channel()?, htlc, Some(route));
+        self.with_index(|index| self.check_need(index, &latest, &need))?
     }
 
     /// Tells whether [`Self::obtain_forward_backing`] would succeed at once.
@@ -115,7 +119,7 @@ impl Client {
             match index.parts.remove(&source) {
                 Some(PartStatus::Failed(error)) if !error.is_retryable() => return Err(error),
                 Some(PartStatus::Failed(_)) | None => {
-                    self.select_budgets(index, &latest, &need, QuotaCheck::Apply)?;
+                    self.check_need(index, &latest, &need)?;
                     index.parts.insert(source, PartStatus::Pending);
                     self.spawn(move |client| client.back_part(source));
                 }
@@ -178,6 +182,7 @@ impl Client {
     ) -> Result<()> {
         let deadline = Instant::now() + STATEMENT_TIMEOUT;
         let obtain = async {
+            let mut has_waited = false;
             loop {
                 let state = self.require_state(slot)?;
                 let need = find_need(self, &state).filter(|need| !need.is_admitted(&state));
@@ -188,7 +193,17 @@ impl Client {
                     self.wait_for_state_after(slot, state.sequence).await;
                     continue;
                 }
-                self.check_need(&state, &need)?;
+                let select = |index: &mut BudgetIndex| {
+                    let selected = self.select_budgets(index, &state, &need, QuotaCheck::Apply);
+                    selected.map_err(|refusal| (refusal, Vec::from_iter(index.iter_ending_budgets())))
+                };
+                if let Err((refusal, ending)) = self.with_index(select)? {
+                    if std::mem::replace(&mut has_waited, true) {
+                        return Err(refusal.into());
+                    }
+                    timeout(END_TIMEOUT, self.wait_for_ends(ending)).await.ok();
+                    continue;
+                }
                 let task = self.spawn(async move |client| {
                     let list_needs = |state: &SlotState| Vec::from_iter(find_need(&client, state));
                     (client.request_budgets(slot, list_needs, QuotaCheck::Apply)).await
@@ -207,6 +222,14 @@ impl Client {
             let actual = format_args!("none within {STATEMENT_TIMEOUT:?}");
             Err(build_refusal("an update quorum's statements", actual))
         })
+    }
+
+    async fn wait_for_ends(&self, budgets: Vec<(Slot, BudgetId)>) {
+        for (slot, id) in budgets {
+            while let Some(state) = self.get_state(slot).filter(|state| state.find_budget(id).is_some()) {
+                self.wait_for_state_after(slot, state.sequence).await;
+            }
+        }
     }
 
     /// Certifies a step that requests the budgets of `list_needs` which get outputs. It returns the
@@ -270,9 +293,13 @@ impl Client {
         })
     }
 
-    fn check_need(&self, state: &SlotState, need: &BudgetNeed) -> Result<()> {
-        self.with_index(|index| self.select_budgets(index, state, need, QuotaCheck::Apply))??;
-        Ok(())
+    /// Refuses `need` unless it gets outputs now, or may get them once the ends in progress are certified.
+    fn check_need(&self, index: &mut BudgetIndex, state: &SlotState, need: &BudgetNeed) -> Result<()> {
+        match self.select_budgets(index, state, need, QuotaCheck::Apply) {
+            Err(Refusal::Policy(violation))
+                if violation.rule == Rule::FeeReserve && index.iter_ending_budgets().next().is_some() => Ok(()),
+            result => Ok(result.map(drop)?),
+        }
     }
 
     /// Requires that `htlc` of `state` is neither failed nor barred, and within the limits on what a close
@@ -281,7 +308,7 @@ impl Client {
         &self,
         state: &SlotState,
         htlc: &Htlc,
-    ) -> Result<std::sync::Arc<SlotState>> {
+    ) -> Result<Arc<SlotState>> {
         let (channel, latest) = (state.get_channel()?, self.require_state(state.slot)?);
         let check = |latest: &Channel| {
             Rule::FeeReserve.require(

@@ -34,7 +34,7 @@ use lnquorum_channel::Side;
 use lnquorum_protocol::fee_outputs::list_fee_outputs;
 use lnquorum_protocol::spend::{Account, WalletInput};
 use lnquorum_protocol::{
-    Budget, Channel, HtlcRouting, LiveHtlc, Slot, SlotState, Source, Step, Ticket,
+    Budget, BudgetId, Channel, HtlcRouting, LiveHtlc, Slot, SlotState, Source, Step, Ticket,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -233,6 +233,12 @@ impl BudgetIndex {
             !channel.tickets.is_unused(ticket) && channel.find_offered_htlc(ticket).is_none()
         });
         ended.map(|(.., source_slot)| source_slot).collect()
+    }
+
+    /// Yields the budgets whose outputs are about to be free, each with its slot.
+    fn iter_ending_budgets(&self) -> impl Iterator<Item = (Slot, BudgetId)> {
+        (self.progress.iter())
+            .flat_map(|(&slot, progress)| progress.iter_ending_ids().map(move |id| (slot, id)))
     }
 
     fn modify_scores(&mut self, modify: impl Fn(&mut Quotas)) {

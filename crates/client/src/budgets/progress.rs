@@ -148,6 +148,12 @@ impl SlotProgress {
         (self.collections.values_mut()).for_each(|collection| collection.backoff.retry_at = None);
     }
 
+    /// Yields the budgets whose end is in progress, and has not failed.
+    pub fn iter_ending_ids(&self) -> impl Iterator<Item = BudgetId> {
+        let ends = (self.collections.keys()).filter(|(kind, _)| *kind == StatementKind::End);
+        ends.map(|&(_, id)| id).filter(|&id| !self.has_failed_end(id))
+    }
+
     /// Tells whether an attempt to end the budget `id` has failed.
     pub fn has_failed_end(&self, id: BudgetId) -> bool {
         (self.collections.get(&(StatementKind::End, id)))

@@ -55,6 +55,8 @@ impl ChannelTask {
                     is_dispatched: false,
                 },
             )),
+            // The step that holds the HTLC can make other budgets obsolete, so the next one decides.
+            Err(HtlcRefusal::FeeReserve) if htlc.id >= self.get_channel().next_remote_htlc_id => {}
             Err(reason) => {
                 self.refuse_forward(htlc.id, reason);
                 self.node.client.abandon_htlc(self.handle.slot, htlc.id);

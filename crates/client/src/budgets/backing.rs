@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::{
-    Backing, BudgetId, Channel, LiveHtlc, Operation, Refusal, Route, Rule, Slot, SlotState, Source, Ticket,
-    Update, needs_budget,
+    Backing, BudgetId, Channel, LiveHtlc, Operation, Refusal, Route, Rule, Slot, SlotState, Source,
+    Ticket, Update, needs_budget,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{BudgetIndex, STATEMENT_TIMEOUT};
 use super::requests::{BudgetNeed, ProposedRequests, QuotaCheck};
 use super::unbudgeted::UnbudgetedHtlc;
+use super::{BudgetIndex, STATEMENT_TIMEOUT};
 use crate::Client;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
@@ -195,7 +195,8 @@ impl Client {
                 }
                 let select = |index: &mut BudgetIndex| {
                     let selected = self.select_budgets(index, &state, &need, QuotaCheck::Apply);
-                    selected.map_err(|refusal| (refusal, Vec::from_iter(index.iter_ending_budgets())))
+                    selected
+                        .map_err(|refusal| (refusal, Vec::from_iter(index.iter_ending_budgets())))
                 };
                 if let Err((refusal, ending)) = self.with_index(select)? {
                     if std::mem::replace(&mut has_waited, true) {
@@ -226,7 +227,10 @@ impl Client {
 
     async fn wait_for_ends(&self, budgets: Vec<(Slot, BudgetId)>) {
         for (slot, id) in budgets {
-            while let Some(state) = self.get_state(slot).filter(|state| state.find_budget(id).is_some()) {
+            while let Some(state) = self
+                .get_state(slot)
+                .filter(|state| state.find_budget(id).is_some())
+            {
                 self.wait_for_state_after(slot, state.sequence).await;
             }
         }
@@ -294,21 +298,26 @@ impl Client {
     }
 
     /// Refuses `need` unless it gets outputs now, or may get them once the ends in progress are certified.
-    fn check_need(&self, index: &mut BudgetIndex, state: &SlotState, need: &BudgetNeed) -> Result<()> {
+    fn check_need(
+        &self,
+        index: &mut BudgetIndex,
+        state: &SlotState,
+        need: &BudgetNeed,
+    ) -> Result<()> {
         match self.select_budgets(index, state, need, QuotaCheck::Apply) {
             Err(Refusal::Policy(violation))
-                if violation.rule == Rule::FeeReserve && index.iter_ending_budgets().next().is_some() => Ok(()),
+                if violation.rule == Rule::FeeReserve
+                    && index.iter_ending_budgets().next().is_some() =>
+            {
+                Ok(())
+            }
             result => Ok(result.map(drop)?),
         }
     }
 
     /// Requires that `htlc` of `state` is neither failed nor barred, and within the limits on what a close
     /// leaves to the miners. Returns the slot's latest state.
-    fn check_incoming_htlc(
-        &self,
-        state: &SlotState,
-        htlc: &Htlc,
-    ) -> Result<Arc<SlotState>> {
+    fn check_incoming_htlc(&self, state: &SlotState, htlc: &Htlc) -> Result<Arc<SlotState>> {
         let (channel, latest) = (state.get_channel()?, self.require_state(state.slot)?);
         let check = |latest: &Channel| {
             Rule::FeeReserve.require(

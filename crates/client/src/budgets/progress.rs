@@ -151,7 +151,8 @@ impl SlotProgress {
     /// Yields the budgets whose end is in progress, and has not failed.
     pub fn iter_ending_ids(&self) -> impl Iterator<Item = BudgetId> {
         let ends = (self.collections.keys()).filter(|(kind, _)| *kind == StatementKind::End);
-        ends.map(|&(_, id)| id).filter(|&id| !self.has_failed_end(id))
+        ends.map(|&(_, id)| id)
+            .filter(|&id| !self.has_failed_end(id))
     }
 
     /// Tells whether an attempt to end the budget `id` has failed.

@@ -135,8 +135,8 @@ async fn forward_beyond_the_quota_is_refused_until_an_earlier_one_ends() {
     assert_refused(fixture.offer_htlc(third).await, "a quarter of 10000000 sat");
     fixture.offer_htlc(first).await.unwrap();
     fixture.fulfill_forward(first).await;
-    // The first forward's budgets have not ended yet.
-    assert_eq!(fixture.list_budgets().len(), 4);
+    // The first forward's incoming budget has not ended yet.
+    assert_eq!(fixture.list_budgets().len(), 3);
     fixture.offer_htlc(third).await.unwrap();
 }
 

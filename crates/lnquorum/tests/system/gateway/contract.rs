@@ -130,24 +130,25 @@ async fn calls_out_of_order_do_not_fail_the_channel_but_an_invalid_signature_doe
 
 #[tokio::test(flavor = "multi_thread")]
 async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
-    let mut fixture = Fixture::start_with(|options| options.funds_fee_reserve = false).await;
+    let mut fixture = Fixture::start_with(|options| {
+        (options.funds_fee_reserve, options.limits.uses_fee_outputs) = (false, true)
+    })
+    .await;
     fixture.open_channel().await;
-    receive_htlc(&mut fixture, PREIMAGE).await;
+    let (update, encoded) =
+        super::build_addition(lnquorum_protocol::MIN_BUDGETED_SAT * 1000, PREIMAGE);
+    fixture.receive_update(update, encoded).await;
     let (slot, htlc_id) = (fixture.slot, 0);
     let request = proto::RequestAllowanceRequest { slot, htlc_id };
-    let cluster = fixture.observer.cluster();
-    let reserve_script = cluster.get_script(lnquorum_protocol::spend::Account::FeeReserve);
+    let cluster = fixture.observer.cluster().clone();
     let status = call_twice!(fixture, request_allowance, request).unwrap_err();
     assert_eq!(
         (status.code(), get_rule(&status)),
         (Code::FailedPrecondition, "fee_reserve")
     );
-    let deposit = bitcoin::TxOut {
-        value: bitcoin::Amount::from_sat(cluster.manifest().settings.limits.fee_reserve_sat),
-        script_pubkey: reserve_script.clone(),
-    };
-    fixture.ledger.fund(&[deposit]).await.unwrap();
-    fixture.ledger.mine(1).await.unwrap();
+    let outputs = lnquorum_testkit::cluster::build_fee_outputs(&cluster);
+    fixture.ledger.fund(&outputs).await.unwrap();
+    fixture.ledger.mine(3).await.unwrap();
     call_twice!(fixture, request_allowance, request).unwrap();
 
     call_twice!(fixture, force_close, proto::ChannelRequest { slot }).unwrap();

@@ -1,13 +1,13 @@
 //! The fee reserve and the daily fee limit as the operator and the peers see them.
 
-use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use bitcoin::{Address, Amount, OutPoint, ScriptBuf, TxOut};
 use lnquorum_node::control::Invoice;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Limits, PAYMENT_SLOT};
 use lnquorum_setup::Name;
-use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::cluster::{ClusterOptions, Process};
 use lnquorum_testkit::ledger::{Behavior, TransactionReport};
 use lnquorum_testkit::peers::{
     ChannelAction, Command, ConnectionAction, HtlcChange, Payment, Resolution,
@@ -20,16 +20,28 @@ use super::proxy::Sender;
 use crate::admin::{amend_settings, approve_act, run_command};
 
 /// Gives each peer a quota of one forward at a time.
-const RESERVE_SAT: u64 = 5 * FORWARD_MSAT / 1000;
+const RESERVE_SAT: u64 = 80_000;
 const PAYMENT_SAT: u64 = 300_000;
+
+/// Starts a cluster whose fee outputs total [`RESERVE_SAT`].
+async fn start_with_small_reserve(configure: impl FnOnce(&mut ClusterOptions)) -> Fixture {
+    let configure = |options: &mut ClusterOptions| {
+        options.limits.uses_fee_outputs = true;
+        options.limits.fee_reserve_sat = RESERVE_SAT;
+        configure(options);
+    };
+    Fixture::start_with(configure, |_| {}).await
+}
 
 async fn run_forward(fixture: &Fixture) -> HtlcChange {
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;
     fixture.wait_for_outcome(payment_id).await
 }
 
+/// Mines a block before each attempt, so that a watchtower's new fee outputs reach their depth.
 async fn wait_until_forwarded(fixture: &Fixture) {
     wait_until("a fulfilled forward", async || {
+        fixture.ledger.mine(1).await.unwrap();
         (run_forward(fixture).await == HtlcChange::Fulfilled).then_some(())
     })
     .await;
@@ -69,32 +81,39 @@ async fn sum_balances_sat(fixture: &Fixture, scripts: &[ScriptBuf]) -> u64 {
     total_sat
 }
 
-/// Returns the fees of the confirmed descendants of `commitment` that pay one of `scripts`.
+/// Returns the fees of the transactions in `heights` that pay one of `scripts`: first of those that create
+/// no output of `fee_script`, and then of all.
 async fn sum_fees_sat(
     fixture: &Fixture,
-    commitment: &TransactionReport,
+    heights: RangeInclusive<u32>,
     scripts: &[ScriptBuf],
-) -> u64 {
-    let (mut parents, mut fees) = (vec![commitment.clone()], BTreeMap::new());
-    while let Some(parent) = parents.pop() {
-        for vout in 0..parent.transaction.output.len() as u32 {
-            if let Some(child) = get_spend(fixture, OutPoint::new(parent.txid, vout)).await
-                && child.height.is_some()
-                && (child.transaction.output.iter())
-                    .any(|output| scripts.contains(&output.script_pubkey))
-                && fees.insert(child.txid, child.fee.to_sat()).is_none()
-            {
-                parents.push(child);
+    fee_script: &ScriptBuf,
+) -> [u64; 2] {
+    let (rpc, mut fees_sat) = (fixture.ledger.get_rpc(), [0, 0]);
+    for height in heights {
+        let hash = rpc.get_block_hash(height).await.unwrap();
+        for transaction in rpc.get_block(hash).await.unwrap().txdata {
+            let pays = |script: &ScriptBuf| {
+                (transaction.output.iter()).any(|output| output.script_pubkey == *script)
+            };
+            if scripts.iter().any(pays) {
+                let report = fixture.ledger.get_transaction(transaction.compute_txid());
+                let fee_sat = report.await.unwrap().unwrap().fee.to_sat();
+                fees_sat[0] += if pays(fee_script) { 0 } else { fee_sat };
+                fees_sat[1] += fee_sat;
             }
         }
     }
-    fees.values().sum()
+    fees_sat
 }
 
 /// The peer never acknowledges the preimage, and times the HTLC out if it can.
 async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
     let fixture = Fixture::start_with(
-        |options| (options.limits, options.starts_watchtower) = (Limits::default(), true),
+        |options| {
+            (options.limits, options.starts_watchtower) = (Limits::default(), true);
+            options.limits.uses_fee_outputs = true;
+        },
         |_| {},
     )
     .await;
@@ -148,9 +167,11 @@ async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
     fixture.ledger.mine(200).await.unwrap();
     let expected_sat = initial_sat + PUSH_SAT + PAYMENT_SAT;
     let fee_sat = wait_until("the sweeps of the balance and the payment", async || {
-        fixture.ledger.mine(1).await.unwrap();
-        let fee_sat = sum_fees_sat(&fixture, &commitment, &scripts).await;
-        (sum_balances_sat(&fixture, &scripts).await + fee_sat == expected_sat).then_some(fee_sat)
+        let heights = height + 1..=fixture.ledger.mine(1).await.unwrap();
+        let fee_script = cluster.get_script(Account::FeeOutput);
+        let [claims_sat, total_sat] = sum_fees_sat(&fixture, heights, &scripts, fee_script).await;
+        (sum_balances_sat(&fixture, &scripts).await + total_sat == expected_sat)
+            .then_some(claims_sat)
     })
     .await;
     assert!(fee_sat <= 1_500 * mining_sat_per_vb, "{fee_sat}");
@@ -187,12 +208,9 @@ async fn payment_that_the_reserve_cannot_back_gets_no_preimage() {
 
 #[tokio::test]
 async fn the_node_forwards_only_what_the_reserve_backs() {
-    let mut fixture = Fixture::start_with(
-        |options| {
-            (options.limits.fee_reserve_sat, options.funds_fee_reserve) = (RESERVE_SAT, false)
-        },
-        |_| {},
-    )
+    let mut fixture = start_with_small_reserve(|options| {
+        (options.funds_fee_reserve, options.starts_watchtower) = (false, true)
+    })
     .await;
     let directory = &fixture.cluster.directory().to_owned();
     let read_balance = || run_command(directory, "wallet balance --dir device0 --fee-reserve");
@@ -201,12 +219,12 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     let address = run_command(directory, "wallet address --dir device0 --fee-reserve");
     let address = address.trim().parse::<Address<_>>().unwrap();
     let deposit = TxOut {
-        value: Amount::from_sat(RESERVE_SAT),
+        value: Amount::from_sat(2 * RESERVE_SAT),
         script_pubkey: address.assume_checked().script_pubkey(),
     };
     fixture.ledger.fund(&[deposit]).await.unwrap();
     fixture.ledger.mine(1).await.unwrap();
-    assert_eq!(read_balance().trim(), RESERVE_SAT.to_string());
+    assert_eq!(read_balance().trim(), (2 * RESERVE_SAT).to_string());
     wait_for_all_voters(&fixture.control, &fixture.ledger).await;
     wait_until_forwarded(&fixture).await;
     assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
@@ -251,12 +269,8 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
 }
 
 #[tokio::test]
-async fn closed_channel_returns_its_allowance_before_the_expiry() {
-    let mut fixture = Fixture::start_with(
-        |options| (options.limits.fee_reserve_sat, options.starts_watchtower) = (RESERVE_SAT, true),
-        |_| {},
-    )
-    .await;
+async fn closed_channel_returns_its_quota_before_the_expiry() {
+    let mut fixture = start_with_small_reserve(|options| options.starts_watchtower = true).await;
     fixture.deposit_to_wallet(FUNDING_SAT).await;
     let (closed, next) = (fixture.incoming, fixture.open_from_peer(0).await);
     let payment_id = fixture.send_forward(Resolution::Hold).await;
@@ -280,37 +294,33 @@ async fn closed_channel_returns_its_allowance_before_the_expiry() {
     wait_until_forwarded(&fixture).await;
 }
 
-/// Waits until the certified allowances total `expected_msat`.
-async fn wait_for_allowances(fixture: &Fixture, expected_msat: u64) {
+/// Waits until the certified states have `expected_count` budgets.
+async fn wait_for_budgets(fixture: &Fixture, expected_count: usize) {
     let client = fixture.connect_watchtower().await;
-    wait_until(&format!("allowances of {expected_msat} msat"), async || {
-        let certified = client.read_record(PAYMENT_SLOT).await.ok()?.certified?;
-        let table = certified.state.payments.allowances.as_ref()?;
-        (table.allowances.get_total_msat() == expected_msat).then_some(())
+    wait_until(&format!("{expected_count} budgets"), async || {
+        let records = client.list_records().await.ok()?.into_iter();
+        let counts = records.filter_map(|record| Some(record.certified?.state.budgets.len()));
+        (counts.sum::<usize>() == expected_count).then_some(())
     })
     .await;
 }
 
 #[tokio::test]
-async fn htlc_whose_peer_withholds_its_revocation_returns_its_allowance() {
+async fn htlc_whose_peer_withholds_its_revocation_frees_its_outputs() {
     for restarts_node in [false, true] {
-        let mut fixture = Fixture::start_with(
-            |options| options.limits.fee_reserve_sat = RESERVE_SAT,
-            |_| {},
-        )
-        .await;
+        let mut fixture = start_with_small_reserve(|_| {}).await;
         let held =
             (fixture.proxy).intercept_message(Sender::Peer, fixture.incoming, "revoke_and_ack");
         let payment_id = fixture.send_forward(Resolution::Fulfill).await;
         let held = held.await;
-        wait_for_allowances(&fixture, FORWARD_MSAT).await;
+        wait_for_budgets(&fixture, 2).await;
         set_sender_online(&fixture, false).await;
         drop(held);
         if restarts_node {
             fixture.cluster.kill(Process::Node);
             fixture.start_node().await;
         }
-        wait_for_allowances(&fixture, 0).await;
+        wait_for_budgets(&fixture, 0).await;
         set_sender_online(&fixture, true).await;
         assert_eq!(
             fixture.wait_for_outcome(payment_id).await,
@@ -321,12 +331,8 @@ async fn htlc_whose_peer_withholds_its_revocation_returns_its_allowance() {
 }
 
 #[tokio::test]
-async fn failed_forward_whose_sender_is_offline_returns_its_allowance() {
-    let fixture = Fixture::start_with(
-        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
-        |_| {},
-    )
-    .await;
+async fn failed_forward_whose_sender_is_offline_frees_its_outputs() {
+    let fixture = start_with_small_reserve(|_| {}).await;
     let payment_id = fixture.send_forward(Resolution::Hold).await;
     fixture.wait_until_both_idle(1).await;
     set_sender_online(&fixture, false).await;
@@ -336,7 +342,7 @@ async fn failed_forward_whose_sender_is_offline_returns_its_allowance() {
         resolution: Resolution::Fail,
     };
     fixture.send_action(fixture.outgoing, action).await;
-    wait_for_allowances(&fixture, 0).await;
+    wait_for_budgets(&fixture, 0).await;
     set_sender_online(&fixture, true).await;
     assert_eq!(
         fixture.wait_for_outcome(payment_id).await,
@@ -357,25 +363,20 @@ async fn set_sender_online(fixture: &Fixture, is_online: bool) {
 }
 
 #[tokio::test]
-async fn forward_needs_at_most_four_steps_of_the_allowance_table() {
-    // A timer gives releases above 1% of the reserve a step of their own. All forwards are below that.
-    let fixture = Fixture::start_with(
-        |options| options.limits.fee_reserve_sat = 10_000 * FORWARD_MSAT / 1000,
-        |_| {},
-    )
-    .await;
+async fn consecutive_forwards_at_the_quota_need_no_step_of_the_table() {
+    let fixture = start_with_small_reserve(|_| {}).await;
+    let client = fixture.connect_watchtower().await;
+    let read_sequence = async || {
+        let record = client.read_record(PAYMENT_SLOT).await.unwrap();
+        record.certified.unwrap().state.sequence
+    };
+    let initial_sequence = read_sequence().await;
     for _ in 0..32 {
         assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
-        fixture.wait_until_idle(fixture.incoming, 0).await;
     }
-    let record = fixture
-        .connect_watchtower()
-        .await
-        .read_record(PAYMENT_SLOT)
-        .await;
-    // The allowance, the assignment and their confirmations; and one takeover.
-    let step_count = record.unwrap().certified.unwrap().state.sequence;
-    assert!(step_count <= 4 * 32 + 1, "{step_count}");
+    wait_for_budgets(&fixture, 0).await;
+    // The pass for the last block may publish the first forward's peak use.
+    assert!(read_sequence().await <= initial_sequence + 1);
 }
 
 #[tokio::test]
@@ -405,12 +406,8 @@ async fn channel_above_the_daily_fee_limit_is_refused_and_closes_continue() {
 }
 
 #[tokio::test]
-async fn node_moves_the_allowances_in_flight_to_an_amended_slot() {
-    let mut fixture = Fixture::start_with(
-        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
-        |_| {},
-    )
-    .await;
+async fn budgets_in_flight_stay_bound_after_a_move_of_the_table() {
+    let mut fixture = start_with_small_reserve(|_| {}).await;
     let payment_id = fixture.send_forward(Resolution::Hold).await;
     fixture.wait_until_both_idle(1).await;
     let slot = fixture.run_command("channel reserve").await.unwrap();

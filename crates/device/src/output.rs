@@ -78,6 +78,7 @@ pub fn report_result(
     let is_pending = result.as_ref().is_err_and(|error| {
         is_pending(error)
             || error.is::<MissingFiles>()
+            || error.is::<crate::commands::audit::UndecidedAudit>()
             || matches!(
                 error.downcast_ref(),
                 Some(AdminError::PartlyRecorded { .. } | AdminError::Unconfirmed { .. })

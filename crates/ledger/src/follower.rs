@@ -168,6 +168,15 @@ impl Follower {
         shared.wait_for(|state| is_known(state).then_some(())).await
     }
 
+    /// Returns the height and the hash of the tip, or `None` if the view is stale.
+    pub fn get_tip(&self) -> Option<(u32, bitcoin::BlockHash)> {
+        let state = self.shared.state.read();
+        let hash = state
+            .get_tip_hash()
+            .filter(|_| self.shared.is_fresh(&state))?;
+        Some((state.height, hash))
+    }
+
     /// Returns what the view still lacks.
     pub fn get_progress(&self) -> SyncProgress {
         SyncProgress::measure(&self.shared)

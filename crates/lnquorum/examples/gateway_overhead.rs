@@ -122,7 +122,7 @@ async fn run_steps(client: &Client, exchange: Exchange) -> Result<()> {
     let (slot, signing) = (exchange.slot, vec![build_sign_remote(exchange.number)]);
     run_step(client, slot, signing, Some(exchange.peer_nonce)).await?;
     let mut operations = Vec::from(exchange.answer);
-    if !client.cluster().quorums().allows_merged_steps {
+    if !client.cluster().allows_new_merged_steps() {
         run_step(client, slot, std::mem::take(&mut operations), None).await?;
     }
     operations.push(client.prepare_revocation(slot).await?);

@@ -25,7 +25,7 @@ pub struct FeePolicy {
 
 impl FeePolicy {
     /// Computes BOLT 7's fee for an outgoing HTLC of `amount_msat`.
-    fn compute_fee_msat(self, amount_msat: u64) -> u128 {
+    pub fn compute_fee_msat(self, amount_msat: u64) -> u128 {
         u128::from(self.base_msat)
             + u128::from(amount_msat) * u128::from(self.proportional_ppm) / 1_000_000
     }
@@ -82,7 +82,13 @@ impl FeePolicies {
         Ok(())
     }
 
-    pub(crate) fn build_schedule(&self) -> FeeSchedule {
+    /// Tells whether no fee was ever set on this host, not even 0.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.policies.read().is_empty()
+    }
+
+    /// Returns all policies.
+    pub fn build_schedule(&self) -> FeeSchedule {
         let policies = self.policies.read();
         FeeSchedule {
             default: policies.get(&None).copied().unwrap_or_default(),

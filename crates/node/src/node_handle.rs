@@ -150,6 +150,7 @@ impl Node {
     /// Registers every channel before any starts, so that each finds the targets of its routes.
     fn start_channels(self: &Arc<Self>) {
         let states = self.client.list_states();
+        self.accounting.inherit_channels(&states);
         let is_reserved =
             |state: &&Arc<SlotState>| state.channel.is_none() && state.slot != PAYMENT_SLOT;
         for state in states.iter().filter(is_reserved) {

@@ -94,6 +94,12 @@ impl PaymentStore {
         Ok(Self::new(Backend::Disk(store, Arc::new(revisions))))
     }
 
+    /// Opens the store of a stopped node. Returns `None` if `data_directory` has none.
+    pub fn open_existing(data_directory: &Path) -> io::Result<Option<Self>> {
+        let is_present = data_directory.join(STORE_DIRECTORY).try_exists()?;
+        is_present.then(|| Self::open(data_directory)).transpose()
+    }
+
     /// Returns a store in memory with the keys and values of `records`, for simulations.
     pub fn from_records(records: BTreeMap<Vec<u8>, Vec<u8>>) -> Self {
         Self::new(Backend::Memory(Mutex::new([(TABLE.0, records)].into())))

@@ -116,6 +116,13 @@ impl Cluster {
         self.quorums
     }
 
+    /// Tells whether a new step may be a merged one. Two disjoint sets of K devices could each sign
+    /// another uncertified version with one nonce. An upgraded cluster with such sets keeps
+    /// [`Quorums::allows_merged_steps`], because its pending steps can need ballots.
+    pub fn allows_new_merged_steps(&self) -> bool {
+        self.quorums.allows_merged_steps && !self.threshold().has_disjoint_signer_sets()
+    }
+
     /// Returns K and N.
     pub fn threshold(&self) -> Threshold {
         self.manifest.roster.threshold

@@ -174,6 +174,8 @@ pub struct HistoryProgress {
     pub pruned_count: u64,
     /// The damaged pages and rows that reads have found since the voter started.
     pub corruption_count: u64,
+    /// Whether the voter has `recent_history_count`.
+    pub is_set_to_prune: bool,
 }
 
 /// A voter's statement that it does not prune, and stores the start of these histories.

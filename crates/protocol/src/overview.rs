@@ -8,7 +8,7 @@ use crate::{SlotState, ValidationContext};
 /// One process's summary of all channels.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct ChannelTotals {
-    /// The channels whose funding output no confirmed transaction spends.
+    /// The channels whose funding output is confirmed, and that no confirmed transaction spends.
     pub open_channel_count: u64,
     /// The HTLCs on those channels.
     pub pending_htlc_count: u64,
@@ -42,7 +42,10 @@ impl ValidationContext<'_> {
         let mut totals = ChannelTotals::default();
         for channel in states.into_iter().flat_map(|state| &state.channel) {
             let funding_outpoint = &channel.parameters().funding_outpoint;
-            if !self.ledger.is_known_spent(funding_outpoint) {
+            // Only a channel that has been ready has the peer's point 1.
+            let is_funded = channel.remote_points.len() > 1
+                || self.ledger.get_unspent_output(funding_outpoint).is_some();
+            if is_funded && !self.ledger.is_known_spent(funding_outpoint) {
                 totals.open_channel_count += 1;
                 totals.pending_htlc_count += channel.htlcs.len() as u64;
                 let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);

@@ -235,9 +235,7 @@ async fn clock_step_above_the_maximum_tip_age_blocks_no_payment() {
     sign_offer_after_clock_step(DAY_S + 3600).await;
 }
 
-/// See `journal/bugs/clock_step_blocks_payments.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a Unix time from")]
 async fn clock_step_below_the_maximum_tip_age_blocks_no_payment() {
     sign_offer_after_clock_step(2 * 3600).await;
 }

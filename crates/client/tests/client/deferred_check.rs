@@ -25,7 +25,7 @@ async fn submit_invalid_hold(channel: &TestChannel) {
         Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
     }
     let mut operations = vec![hold];
-    if client.cluster().quorums().allows_merged_steps {
+    if client.cluster().allows_new_merged_steps() {
         operations.push(client.prepare_revocation(slot).await.unwrap());
     }
     let request = StepRequest {

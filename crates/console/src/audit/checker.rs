@@ -220,6 +220,14 @@ impl Auditor {
                 report.add_finding(evidence.slot, number, FindingKind::RevokedShare { device });
             }
         }
+        // The node can hide the step's certificate from every voter, and the terms open with it.
+        let has_pending_terms = |device: &u8| {
+            outputs.locked.iter().any(|(voter, _)| voter == device)
+                && evidence.pending_revocations.contains(&(*device, number))
+        };
+        if violation.is_none() && !is_certified_revoked && signers.iter().any(has_pending_terms) {
+            report.undecided_commitments.insert((evidence.slot, number));
+        }
         report.state_count += 1;
         report.full_secret_count += u64::from(has_any_secret);
         report.full_signature_count += u64::from(has_any_signature);

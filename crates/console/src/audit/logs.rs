@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use lnquorum_crypto::{DeviceSet, GroupKeys};
-use lnquorum_protocol::{Cluster, OWN_RECORD_SLOT_COUNT, OwnRecord, Slot, VoterIndex};
+use lnquorum_protocol::{
+    CertifiedState, Cluster, OWN_RECORD_SLOT_COUNT, Operation, OwnRecord, Settings, Slot,
+    Transition, VoterIndex,
+};
 use lnquorum_setup::{KEY_FILE, Name, VoterDirectory};
 use rayon::prelude::*;
 
@@ -136,6 +139,14 @@ fn audit_records(
         },
     ) in records
     {
+        for signed in &votes.pending {
+            if let Some((hold, number)) = signed.step.find_merged_hold()
+                && votes.sign_watermark.is_some()
+                && !(certified.as_deref()).is_some_and(|parent| is_void_hold(cluster, parent, hold))
+            {
+                evidence.pending_revocations.push((voter, number));
+            }
+        }
         if let Some(certified) =
             certified.filter(|certified| !evidence.states.contains(&certified.state))
         {
@@ -167,6 +178,21 @@ fn audit_records(
     }
     (evidence.states.iter_mut()).for_each(|state| cluster.resolve_sharings(state));
     report.merge_report(auditor.audit_slot(&evidence))
+}
+
+/// Tells whether `hold` has an invalid signature of the peer, so that its step can get no certificate.
+fn is_void_hold(cluster: &Cluster, parent: &CertifiedState, hold: &[Operation]) -> bool {
+    // The limits decide only whether the transition exists, and not what the peer has signed.
+    let settings = Settings {
+        version: parent.state.settings_version,
+        ..cluster.manifest().settings.clone()
+    };
+    let (slot, parent) = (
+        parent.state.slot,
+        (&*parent.state, parent.certificate.header.state),
+    );
+    Transition::compute(cluster, &settings, slot, Some(parent), hold)
+        .is_ok_and(|transition| transition.check_peer_signatures().is_err())
 }
 
 fn load_directories(

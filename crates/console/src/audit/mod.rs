@@ -28,6 +28,8 @@ pub struct SlotEvidence {
     pub commitments: Vec<LocalCommitment>,
     /// At most one entry for each voter.
     pub voters: Vec<VoterOutputs>,
+    /// Each voter's pending merged steps that can have a certificate, by the commitment that they revoke.
+    pub pending_revocations: Vec<(VoterIndex, u64)>,
 }
 
 /// What one voter has output on one slot.

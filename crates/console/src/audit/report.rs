@@ -33,6 +33,10 @@ pub struct AuditReport {
     /// The groups of devices whose terms an audited point leaves out. Each has a faulty member.
     #[serde(default)]
     pub disputed_groups: BTreeSet<Vec<u8>>,
+    /// The slot and the number of each commitment that a device has signed after it gave terms to a
+    /// merged step that no known certificate decides.
+    #[serde(default)]
+    pub undecided_commitments: BTreeSet<(Slot, u64)>,
     /// The violations.
     pub finding_count: u64,
     /// The first 1,000 violations.
@@ -103,9 +107,9 @@ pub enum FindingKind {
 }
 
 impl AuditReport {
-    /// Tells whether the audit found no violation.
+    /// Tells whether the audit has excluded every violation.
     pub fn is_clean(&self) -> bool {
-        self.finding_count == 0
+        self.finding_count == 0 && self.undecided_commitments.is_empty()
     }
 
     /// Adds the counts and the findings of `other`, which covers other slots.
@@ -117,6 +121,8 @@ impl AuditReport {
         self.full_secret_count += other.full_secret_count;
         self.full_signature_count += other.full_signature_count;
         self.disputed_groups.extend(other.disputed_groups);
+        self.undecided_commitments
+            .extend(other.undecided_commitments);
         self.finding_count += other.finding_count;
         self.findings.extend(other.findings);
         self.findings.truncate(MAX_LISTED_FINDING_COUNT);
@@ -166,7 +172,17 @@ impl fmt::Display for AuditReport {
         for Finding { slot, number, kind } in &self.findings {
             writeln!(formatter, "slot {slot}, commitment {number}: {kind}")?;
         }
+        for (slot, number) in &self.undecided_commitments {
+            writeln!(
+                formatter,
+                "slot {slot}, commitment {number}: a device signed it, and gave terms to a step that revokes it and may be certified"
+            )?;
+        }
         match self.finding_count {
+            0 if !self.is_clean() => write!(
+                formatter,
+                "UNKNOWN: a hidden certificate would make a state both signed and revoked."
+            ),
             0 => write!(
                 formatter,
                 "PASS: no state has both, and every device kept its watermarks."

@@ -19,6 +19,11 @@ pub struct Args {
     json: bool,
 }
 
+/// The audit can neither find nor exclude a violation.
+#[derive(Debug, thiserror::Error)]
+#[error("outcome unknown: treat the listed commitments as revoked, and their signers as faulty")]
+pub(crate) struct UndecidedAudit;
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let report = crate::process::block_on(async {
         Ok(audit_directories(&args.dir, args.colluders).await?)
@@ -28,9 +33,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         false => println!("{report}"),
     }
     ensure!(
-        report.is_clean(),
+        report.finding_count == 0,
         "the audit found {} violations",
         report.finding_count
     );
+    ensure!(report.is_clean(), UndecidedAudit);
     Ok(())
 }

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use lnquorum_console::relay::MAX_ROTATION_BYTES;
 use lnquorum_crypto::DeviceSet;
 use lnquorum_setup::rotation::{
-    NextKeyCeremony, create_next_identity, create_next_roster, publish_address,
+    NextKeyCeremony, confirm_installation, create_next_identity, create_next_roster,
+    publish_address,
 };
 use lnquorum_setup::{
     CONFIG_FILE, Fingerprint, KeyFile, MANIFEST_FILE, Name, Progress, VoterConfig, read_toml,
@@ -23,6 +24,8 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// A paused voter can punish no breach, and a paused node serves no peer. So each waits only this long
 /// for all files together.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(300);
+const INSTALLED_NOTICE: &str =
+    "This roster is already installed. Another rotation needs a new exchange directory.";
 
 /// The steps of a rotation on a voter's host.
 #[derive(clap::Subcommand)]
@@ -102,7 +105,12 @@ fn run_step(step: Step) -> anyhow::Result<()> {
             println!("Wrote {}, which `rotation roster` needs.", path.display());
         }
         Step::Roster(Directories { dir, exchange, .. }) => {
-            print_roster(&create_next_roster(&dir, &exchange)?)?;
+            if let Some(manifest) = confirm_installation(&dir, &exchange)? {
+                print_roster(&manifest.roster)?;
+                println!("{INSTALLED_NOTICE}");
+            } else {
+                print_roster(&create_next_roster(&dir, &exchange)?)?;
+            }
         }
         Step::Keygen {
             rounds,
@@ -110,6 +118,12 @@ fn run_step(step: Step) -> anyhow::Result<()> {
             replace,
         } => {
             let Directories { dir, exchange, .. } = &rounds.directories;
+            if confirm_installation(dir, exchange)?
+                .is_some_and(|manifest| manifest.roster.compute_fingerprint() == fingerprint)
+            {
+                println!("{INSTALLED_NOTICE}");
+                return Ok(());
+            }
             let mut ceremony = NextKeyCeremony::open(dir, exchange, fingerprint, &replace)?;
             rounds.run_until_blocked(|| Ok((ceremony.advance()?, None)))?;
             println!("The next keys are ready. Go on only once EVERY voter has printed this.");

@@ -102,6 +102,11 @@ impl Service {
         &self,
         request: proto::SetupChannelRequest,
     ) -> CallResult<proto::Channel> {
+        if !request.is_funder && !request.push_approval.is_empty() {
+            return Err(CallError::from_argument(
+                "push_approval: expected none without is_funder",
+            ));
+        }
         let push_approval = (!request.push_approval.is_empty())
             .then(|| parse_approval("push_approval", &request.push_approval));
         let opening = Opening {

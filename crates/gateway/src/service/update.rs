@@ -208,7 +208,7 @@ impl Service {
     /// Without merged steps, a hold must be certified before the revocation that it allows.
     fn needs_two_steps(&self, received: &PlannedStep, own: &PlannedStep) -> bool {
         let is_hold = |operation: &Operation| matches!(operation, Operation::HoldLocal { .. });
-        !self.client.cluster().quorums().allows_merged_steps
+        !self.client.cluster().allows_new_merged_steps()
             && received.operations.iter().any(is_hold)
             && matches!(own.operations.first(), Some(Operation::RevokeLocal { .. }))
     }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{
     ChannelPhase, ChannelSummary, ControlClient, ControlError, OpenRequest, OpenedChannel, Request,
 };
 use lnquorum_protocol::check_expiry;
 use lnquorum_setup::get_unix_time_s;
 
+use super::channel_selector::ChannelSelector;
 use super::node_control::{NodeDirectory, parse_hex};
 
 /// `channel close` waits at least this long for a starting node, whatever `--timeout-s` is.
@@ -58,7 +58,7 @@ enum Action {
         #[command(flatten)]
         node: NodeDirectory,
         /// The channel.
-        channel_id: ChannelId,
+        channel_id: ChannelSelector,
     },
     /// Close one channel or all, and print each closing transaction's id. A repetition raises the
     /// fee of an unconfirmed mutual close to the current estimate.
@@ -67,7 +67,7 @@ enum Action {
         node: NodeDirectory,
         /// The channel.
         #[arg(required_unless_present = "all", conflicts_with = "all")]
-        channel_id: Option<ChannelId>,
+        channel_id: Option<ChannelSelector>,
         /// Close every channel, in order of HTLC deadline.
         #[arg(long)]
         all: bool,
@@ -129,12 +129,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 }
             }
             Action::Show { node, channel_id } => {
-                println!(
-                    "{}",
-                    serde_json::to_string_pretty(
-                        &node.connect().await?.show_channel(channel_id).await?
-                    )?
-                );
+                let client = node.connect().await?;
+                let channel = (client.show_channel(channel_id.resolve_id(&client).await?)).await?;
+                println!("{}", serde_json::to_string_pretty(&channel)?);
             }
             Action::Close {
                 node,
@@ -183,12 +180,12 @@ fn print_table(channels: &[ChannelSummary]) {
 /// Closes `channel_id`, or every open channel if it is `None`.
 async fn close_channels(
     client: &ControlClient,
-    channel_id: Option<ChannelId>,
+    channel_id: Option<ChannelSelector>,
     force: bool,
     timeout: Duration,
 ) -> anyhow::Result<()> {
     let channel_ids = match channel_id {
-        Some(channel_id) => vec![channel_id],
+        Some(selector) => vec![selector.resolve_id(client).await?],
         None => {
             let mut channels = client.list_channels().await?;
             channels.retain(|channel| match channel.phase {

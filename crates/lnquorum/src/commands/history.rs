@@ -1,11 +1,11 @@
-//! `lnquorum history`: prints the changes of a running node's balances.
+//! `lnquorum history`: prints the changes of the node's balances.
 
 use std::io::{BufWriter, Write, stdout};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use clap::error::ErrorKind;
-use lnquorum_node::control::{HistoryEntry, HistoryPage, HistoryRequest, Request};
+use lnquorum_node::control::{HistoryEntry, HistoryRequest};
 use serde_json::Value;
 
 use super::node_control::NodeDirectory;
@@ -49,7 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         clap::Error::raw(ErrorKind::ArgumentConflict, message).exit();
     }
     super::block_on(async {
-        let control = args.node.connect().await?;
+        let source = args.node.find_records().await?;
         let mut output = BufWriter::new(stdout());
         let header = COLUMNS.map(str::to_owned);
         match (args.json, args.csv) {
@@ -64,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 until_s,
                 cursor,
             };
-            let page: HistoryPage = control.call(Request::ListHistory(request)).await?;
+            let page = source.read_history(request).await?;
             for entry in &page.entries {
                 match (args.json, args.csv) {
                     (true, _) => write!(output, "{separator}\n{}", serde_json::to_string(entry)?)?,

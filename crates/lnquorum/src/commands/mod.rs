@@ -5,6 +5,7 @@
 mod bench;
 mod bench_storage;
 mod channel;
+mod channel_selector;
 #[cfg(feature = "sim")]
 mod cluster;
 #[cfg(feature = "sim")]

@@ -2,13 +2,17 @@
 
 use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 pub use lnquorum_device::commands::parse_hex;
-use lnquorum_node::control::ControlClient;
+use lnquorum_node::control::{
+    ControlClient, ControlError, FeeSchedule, HistoryPage, HistoryRequest, Request,
+};
+use lnquorum_node::{Accounting, FeePolicies, PaymentStore};
 use lnquorum_protocol::{Approval, Cluster};
 use lnquorum_setup::{
-    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, ProposalFile, read_toml,
+    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, DATA_DIRECTORY, ProposalFile, read_toml,
 };
 
 /// This run reached no node and did nothing, but an earlier run can still take effect.
@@ -33,15 +37,34 @@ impl NodeDirectory {
     /// Connects to the node's control socket, and waits until the node serves requests. After that,
     /// a request that gets no answer may have been carried out.
     pub async fn connect(&self) -> anyhow::Result<ControlClient> {
+        let client = self.connect_socket().await?;
+        client.get_info().await?;
+        Ok(client)
+    }
+
+    /// Returns the source of the history and the fees. Only this host has them, and its node may be
+    /// fenced, or stopped because a start would fence its successor.
+    pub async fn find_records(&self) -> anyhow::Result<RecordSource> {
+        let error = match self.connect_socket().await {
+            Ok(client) => return Ok(RecordSource::Node(client)),
+            Err(error) => error,
+        };
+        let data_directory = self.resolve_path().join(DATA_DIRECTORY);
+        if !error.is::<ControlError>() || PaymentStore::open_existing(&data_directory)?.is_none() {
+            return Err(error);
+        }
+        eprintln!("The node is not running, so these are its records as of its stop.");
+        Ok(RecordSource::Directory(data_directory))
+    }
+
+    async fn connect_socket(&self) -> anyhow::Result<ControlClient> {
         let directory = self.resolve_path();
         let path = directory.join(CONFIG_FILE);
         let config: CoordinatorConfig = read_toml(&path)?;
         let node = config
             .node
             .with_context(|| format!("{} has no table [node]", path.display()))?;
-        let client = ControlClient::connect(node.control_listen, &directory).await?;
-        client.get_info().await?;
-        Ok(client)
+        Ok(ControlClient::connect(node.control_listen, &directory).await?)
     }
 
     /// Loads the proposal file at `path`, which must have K approvals. It may have expired, because
@@ -69,5 +92,34 @@ impl NodeDirectory {
         } else {
             self.dir.clone()
         }
+    }
+}
+
+/// Where the history and the fees are read.
+pub enum RecordSource {
+    Node(ControlClient),
+    /// The data directory of a stopped node. Each read opens its store anew, so that a command whose
+    /// output blocks does not keep the node from starting.
+    Directory(PathBuf),
+}
+
+impl RecordSource {
+    pub async fn read_history(&self, request: HistoryRequest) -> anyhow::Result<HistoryPage> {
+        Ok(match self {
+            Self::Node(client) => client.call(Request::ListHistory(request)).await?,
+            Self::Directory(path) => {
+                let accounting = Arc::new(Accounting::load(PaymentStore::open(path)?.into())?);
+                accounting.read_page(request).await?
+            }
+        })
+    }
+
+    pub async fn read_fees(&self) -> anyhow::Result<FeeSchedule> {
+        Ok(match self {
+            Self::Node(client) => client.call(Request::GetFees).await?,
+            Self::Directory(path) => {
+                FeePolicies::load(PaymentStore::open(path)?.into())?.build_schedule()
+            }
+        })
     }
 }

@@ -60,7 +60,7 @@ enum ConsoleCommand {
         #[arg(default_value_t = 0)]
         push_sat: u32,
     },
-    /// Send a payment through the node.
+    /// Send a payment through the node, and add its routing fee.
     Forward {
         incoming_channel: usize,
         outgoing_channel: usize,
@@ -92,6 +92,7 @@ enum ConsoleCommand {
 }
 
 struct Console {
+    node: NodeDirectory,
     peers: Peers,
     peer_count: u32,
     seed: PeerSeed,
@@ -103,7 +104,7 @@ struct Console {
 /// Executes one command for each input line. Unless the input is a terminal, an error ends the run.
 pub fn run(args: Args) -> anyhow::Result<()> {
     super::block_on(async {
-        let mut console = Console::start(&args).await?;
+        let mut console = Console::start(args).await?;
         let mut lines = BufReader::new(tokio::io::stdin()).lines();
         loop {
             let line = tokio::select! {
@@ -121,7 +122,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Console {
     /// Starts or attaches to the peers, and waits until all are connected to the node.
-    async fn start(args: &Args) -> anyhow::Result<Self> {
+    async fn start(args: Args) -> anyhow::Result<Self> {
         let directory = args.node.load_directory()?;
         let node = (directory.config.node.as_ref()).context("config.toml has no table [node]")?;
         let ledger = LedgerClient::new(&directory.config.ledger)?;
@@ -139,6 +140,7 @@ impl Console {
             }),
         };
         let mut console = Self {
+            node: args.node,
             peers,
             peer_count: args.peer_count,
             seed: options.seed,
@@ -146,7 +148,7 @@ impl Console {
             channel_ids: Vec::new(),
             payment_count: 0,
         };
-        for _ in 0..args.peer_count {
+        for _ in 0..console.peer_count {
             let is_connected = |kind: &_| matches!(kind, EventKind::Connected);
             (console.wait_for_event(is_connected).await).context("cannot connect to the node")?;
         }
@@ -201,7 +203,14 @@ impl Console {
                         false => Resolution::Fulfill,
                     },
                 };
-                (self.send_payment(incoming_channel, amount_msat, None, Some(forward))).await
+                let fees = self.node.find_records().await?.read_fees().await?;
+                let policy = fees.channels.get(&forward.channel_id.to_string());
+                let fee_msat = policy
+                    .unwrap_or(&fees.default)
+                    .compute_fee_msat(amount_msat);
+                let total_msat = u64::try_from(u128::from(amount_msat) + fee_msat)
+                    .context("amount_msat and its routing fee exceed 64 bits")?;
+                (self.send_payment(incoming_channel, total_msat, None, Some(forward))).await
             }
             ConsoleCommand::Pay {
                 channel,

@@ -9,7 +9,7 @@ use bitcoin::opcodes::all::OP_CSV;
 use bitcoin::script::Instruction;
 use bitcoin::secp256k1::{Secp256k1, XOnlyPublicKey};
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{OutPoint, Transaction, TxIn, TxOut, taproot};
+use bitcoin::{BlockHash, OutPoint, Transaction, TxIn, TxOut, taproot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::wire::ChannelId;
@@ -18,14 +18,17 @@ use lnquorum_ledger::{Follower, LedgerView, RpcError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Channel, Phase, Slot, SlotState};
 
+use super::entry::EntryKey;
 use super::{
-    AccountKind, Accounting, Entry, EntryKind, HEIGHT_TABLE, OUTPUT_TABLE, Origin, encode_entry,
-    encode_write, read_table,
+    AccountKind, Accounting, ENTRY_TABLE, Entry, EntryKind, FIRST_TIP_TABLE, HEIGHT_TABLE,
+    OUTPUT_TABLE, Origin, encode_entry, encode_write, read_table,
 };
 use crate::node::Node;
 use crate::payment_store::{PaymentStore, Write};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// How long the scan waits for the closing transactions whose owners are not stored.
+const CLOSE_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(60);
 /// The top byte of the input's sequence in a BOLT 3 commitment transaction.
 const COMMITMENT_SEQUENCE_TAG: u32 = 0x80;
 const ACCOUNTS: [(&[Account], AccountKind); 2] = [
@@ -40,10 +43,14 @@ struct Output {
 }
 
 impl Output {
+    fn is_anchor(&self) -> bool {
+        self.amount_msat <= ANCHOR_SAT.cast_signed() * 1000
+    }
+
     /// Tells whether `input`, which spends this output of a force close, counts as our claim.
     fn is_own_claim(&self, input: &TxIn) -> bool {
         // We spend an anchor only together with an account's output.
-        self.amount_msat > ANCHOR_SAT.cast_signed() * 1000
+        !self.is_anchor()
             && match self.owner {
                 Owner::IdentifiedCommitment(_, side) | Owner::IdentifiedSecondStage(_, side) => {
                     is_owner_spend(input) == (side == Side::Local)
@@ -75,6 +82,14 @@ impl Owner {
         }
     }
 
+    /// Returns the channel whose commitment has an unknown owner. Format 4 stored no owner.
+    fn find_unidentified_slot(self) -> Option<Slot> {
+        match self {
+            Self::Commitment(slot) | Self::SecondStage(slot) => Some(slot),
+            _ => None,
+        }
+    }
+
     /// Returns the owner of the outputs of an HTLC transaction that spends an output of `self`.
     fn get_second_stage(self) -> Option<Self> {
         match self {
@@ -87,22 +102,33 @@ impl Owner {
 
 type Outputs = BTreeMap<Consensus<OutPoint>, Output>;
 
+/// The block whose unspent outputs are the opening balances.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FirstTip {
+    hash: Consensus<BlockHash>,
+    entry_keys: Vec<EntryKey>,
+}
+
 struct Scanner {
     node: Arc<Node>,
     outputs: Outputs,
+    /// `None` once the scan has passed it, so that it has `confirmation_depth`.
+    first_tip: Option<FirstTip>,
     /// The writes of the current block.
     writes: Vec<Write>,
 }
 
 /// Records each block that reaches `confirmation_depth`. Fails if the stored state cannot be read.
 pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
-    let (height, outputs) = node.accounting.store.run_read(read_progress).await?;
+    let (height, outputs, first_tip) = node.accounting.store.run_read(read_progress).await?;
     let mut changes = node.follower.subscribe_changes();
     let mut scanner = Scanner {
         node,
         outputs,
+        first_tip,
         writes: Vec::new(),
     };
+    scanner.identify_stored_closes().await;
     let mut height = match height {
         Some(height) => height,
         None => scanner.record_opening_balances().await,
@@ -125,20 +151,75 @@ impl Accounting {
     }
 }
 
-/// Returns the last scanned height, and the outputs tracked at it. It blocks on the disk.
-fn read_progress(store: &PaymentStore) -> io::Result<(Option<u32>, Outputs)> {
+/// Returns the last scanned height, the outputs tracked at it, and its block if the history began
+/// there. It blocks on the disk.
+fn read_progress(store: &PaymentStore) -> io::Result<(Option<u32>, Outputs, Option<FirstTip>)> {
     let height = read_table::<(), _>(store, HEIGHT_TABLE)?.remove(&());
-    Ok((height, read_table(store, OUTPUT_TABLE)?))
+    let first_tip = read_table::<(), _>(store, FIRST_TIP_TABLE)?.remove(&());
+    Ok((height, read_table(store, OUTPUT_TABLE)?, first_tip))
 }
 
 impl Scanner {
+    /// Stores the owner of each commitment that lacks one, if the ledger still has that commitment.
+    async fn identify_stored_closes(&mut self) {
+        let outpoints = Vec::from_iter(self.outputs.values().filter_map(|output| {
+            let slot = output.owner.find_unidentified_slot()?;
+            let handle = self.node.registry.find_by_slot(slot)?;
+            (!output.is_anchor()).then(|| handle.setup.context.parameters().funding_outpoint)
+        }));
+        if !outpoints.is_empty() {
+            let look_up = self.node.follower.wait_for_outpoints(&outpoints);
+            drop(tokio::time::timeout(CLOSE_LOOK_UP_TIMEOUT, look_up).await);
+            for (Consensus(outpoint), output) in self.outputs.clone() {
+                if let Some(owner) = self.identify_owner(output.owner) {
+                    self.track_output(outpoint, owner, output.amount_msat);
+                }
+            }
+            (self.node.accounting).queue_writes(mem::take(&mut self.writes));
+        }
+    }
+
+    /// Returns an unidentified `owner` with its side, if the ledger view has the commitment.
+    fn identify_owner(&self, owner: Owner) -> Option<Owner> {
+        let handle = (self.node.registry).find_by_slot(owner.find_unidentified_slot()?)?;
+        let outpoint = handle.setup.context.parameters().funding_outpoint;
+        let commitment = self.node.follower.get_spend(&outpoint)?.transaction;
+        let identified = Owner::from_commitment(&handle.get_state(), &commitment);
+        match owner {
+            Owner::SecondStage(_) => identified.get_second_stage(),
+            _ => Some(identified),
+        }
+    }
+
+    /// Begins the history again if a reorganization has replaced its first block. Only the opening
+    /// balances and the closes before them are recorded then.
+    async fn replace_stale_first_tip(&mut self, height: &mut u32) -> Result<(), RpcError> {
+        let follower = &self.node.follower;
+        if self.first_tip.is_none() || follower.get_height() < Some(*height) {
+            return Ok(());
+        }
+        let hash = follower.get_rpc().get_block_hash(*height).await?;
+        let Some(stale) = self.first_tip.take_if(|tip| tip.hash.0 != hash) else {
+            return Ok(());
+        };
+        let entries =
+            (stale.entry_keys.iter()).map(|key| encode_write(ENTRY_TABLE, key, None::<()>));
+        let outputs = (mem::take(&mut self.outputs).into_keys())
+            .map(|key| encode_write(OUTPUT_TABLE, key, None::<()>));
+        let progress =
+            [HEIGHT_TABLE, FIRST_TIP_TABLE].map(|table| encode_write(table, (), None::<()>));
+        (self.node.accounting).remove_closes(entries.chain(outputs).chain(progress).collect());
+        *height = self.record_opening_balances().await;
+        Ok(())
+    }
+
     /// Starts the history at the follower's tip, and returns that height.
     async fn record_opening_balances(&mut self) -> u32 {
         let node = self.node.clone();
         let (follower, cluster) = (&node.follower, node.client.cluster());
-        let (height, accounts, closes) = loop {
+        let ((height, hash), accounts, closes) = loop {
             follower.wait_until_synced().await;
-            let height = follower.get_height();
+            let tip = follower.get_tip();
             let accounts = ACCOUNTS.map(|(accounts, kind)| {
                 let outputs = (accounts.iter())
                     .flat_map(|&account| follower.list_wallet_outputs(cluster.get_script(account)));
@@ -153,11 +234,15 @@ impl Scanner {
                     ))
                 },
             ));
-            if let Some(height) = height.filter(|_| follower.get_height() == height) {
-                break (height, accounts, closes);
+            if let Some(tip) = tip.filter(|_| follower.get_tip() == tip) {
+                break (tip, accounts, closes);
             }
         };
         let time_s = node.client.get_time_s();
+        let mut first_tip = FirstTip {
+            hash: Consensus(hash),
+            entry_keys: Vec::new(),
+        };
         for (account, outputs) in accounts {
             let mut entry = Entry::new(
                 time_s,
@@ -172,7 +257,10 @@ impl Scanner {
                 self.track_output(outpoint, Owner::Account(account), convert_to_msat(amount));
             }
             self.writes.push(encode_entry(&entry));
+            first_tip.entry_keys.push(entry.key);
         }
+        (self.writes).push(encode_write(FIRST_TIP_TABLE, (), Some(&first_tip)));
+        self.first_tip = Some(first_tip);
         for (outpoint, outputs) in closes {
             if let Some((entry, funding)) = self.close_account(outpoint, None, time_s) {
                 self.record_close(&funding.state, entry);
@@ -191,16 +279,24 @@ impl Scanner {
     async fn scan_new_blocks(&mut self, height: &mut u32) -> Result<(), RpcError> {
         let follower = self.node.follower.clone();
         let depth = self.node.client.get_settings().limits.confirmation_depth;
-        while follower.get_height() >= Some(height.saturating_add(depth.max(1))) {
+        loop {
+            // Read first, so that the first tip is checked at this depth or more.
+            let tip_height = follower.get_height();
+            self.replace_stale_first_tip(height).await?;
+            if tip_height < Some(height.saturating_add(depth.max(1))) {
+                return Ok(());
+            }
             let hash = follower.get_rpc().get_block_hash(*height + 1).await?;
             let block = follower.get_rpc().get_block(hash).await?;
+            if self.first_tip.take().is_some() {
+                (self.writes).push(encode_write(FIRST_TIP_TABLE, (), None::<()>));
+            }
             for transaction in &block.txdata {
                 self.record_transaction(transaction, block.header.time.into());
             }
             *height += 1;
             self.finish_block(*height);
         }
-        Ok(())
     }
 
     fn finish_block(&mut self, height: u32) {
@@ -240,7 +336,9 @@ impl Scanner {
         let mut has_own_claim = false;
         for (index, input) in (0..).zip(&transaction.input) {
             let (outpoint, mut amount_msat) = (input.previous_output, None);
-            if let Some(output) = self.outputs.remove(&Consensus(outpoint)) {
+            if let Some(mut output) = self.outputs.remove(&Consensus(outpoint)) {
+                // The look-up at the start may have timed out.
+                output.owner = self.identify_owner(output.owner).unwrap_or(output.owner);
                 self.writes.push(encode_write(
                     OUTPUT_TABLE,
                     Consensus(outpoint),
@@ -527,30 +625,4 @@ fn verify_funding_spend(spend: &Transaction, funding_output: &TxOut) -> Option<(
 /// The supply of 21 million bitcoin is below `i64::MAX` msat.
 fn convert_to_msat(amount: bitcoin::Amount) -> i64 {
     amount.to_sat().cast_signed() * 1000
-}
-
-#[cfg(test)]
-mod tests {
-    use bitcoin::Witness;
-
-    use super::*;
-
-    /// Format 4 stored each output of a close without the commitment's owner.
-    #[test]
-    #[should_panic(expected = "both parties' spends count as our claim")]
-    fn output_of_format_4_has_one_claiming_party() {
-        let output = Output {
-            owner: Owner::Commitment(Slot::default()),
-            amount_msat: 50_000_000,
-        };
-        let owner_witness: &[&[u8]] = &[&[1; 64], &[1; 64], &[0x51], &[0xc0; 33]];
-        let inputs = [owner_witness, &owner_witness[1..]].map(|elements| TxIn {
-            witness: Witness::from_slice(elements),
-            ..TxIn::default()
-        });
-        assert!(
-            !inputs.iter().all(|input| output.is_own_claim(input)),
-            "both parties' spends count as our claim"
-        );
-    }
 }

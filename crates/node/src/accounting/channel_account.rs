@@ -124,6 +124,18 @@ impl Accounting {
         self.queue_writes(writes);
     }
 
+    /// Removes every `channel_close`, and queues that together with `writes`.
+    pub(super) fn remove_closes(&self, mut writes: Vec<Write>) {
+        let mut accounts = self.accounts.lock();
+        for (slot, account) in accounts.iter_mut() {
+            if let Some(entry) = account.close_entry.take() {
+                writes.push(encode_write(ENTRY_TABLE, &entry.key, None::<EntryValue>));
+                writes.push(encode_write(ACCOUNT_TABLE, slot, Some(&*account)));
+            }
+        }
+        self.queue_writes(writes);
+    }
+
     /// Returns the writes for the first entry of `channel`, or none if it has one. The balance of
     /// `channel` includes `settlements`, which the caller queues too.
     fn open_account(
@@ -138,7 +150,7 @@ impl Accounting {
             return Vec::new();
         }
         let kind = match (channel.next_local_htlc_id, channel.next_remote_htlc_id) {
-            (0, 0) => EntryKind::ChannelOpen,
+            (0, 0) if !self.inherited_slots.lock().contains_key(&slot) => EntryKind::ChannelOpen,
             _ => EntryKind::OpeningBalance,
         };
         // After a crash, the first entry must still precede those in the note.

@@ -16,7 +16,7 @@ use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_protocol::Slot;
+use lnquorum_protocol::{Slot, SlotState};
 use lnquorum_storage::Table;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -39,6 +39,10 @@ const OUTPUT_TABLE: Table = Table(3);
 const HEIGHT_TABLE: Table = Table(4);
 /// The [`ChannelAccount`] of each channel, by slot.
 const ACCOUNT_TABLE: Table = Table(16);
+/// The block at which the history began, until it has `confirmation_depth`.
+const FIRST_TIP_TABLE: Table = Table(17);
+/// The slots of the channels that were funded before the history began.
+const INHERITED_TABLE: Table = Table(18);
 
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 const PAGE_ENTRY_COUNT: usize = 4096;
@@ -50,6 +54,9 @@ pub struct Accounting {
     channel_ids: Mutex<BTreeMap<Slot, ChannelId>>,
     /// Locked before `channel_ids` and `queue`.
     accounts: Mutex<BTreeMap<Slot, ChannelAccount>>,
+    inherited_slots: Mutex<BTreeMap<Slot, ()>>,
+    /// Whether the store had no history at the start.
+    is_new: bool,
     durable_batch_count: AtomicU64,
     /// Keeps the commits in order.
     commit_lock: tokio::sync::Mutex<()>,
@@ -65,8 +72,11 @@ struct Queue {
 impl Accounting {
     /// Loads the list of channels from `store`. The entries stay on the disk.
     pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
+        let channel_ids = read_table(&store, CHANNEL_TABLE)?;
         Ok(Self {
-            channel_ids: Mutex::new(read_table(&store, CHANNEL_TABLE)?),
+            is_new: channel_ids.is_empty() && store.read_range(HEIGHT_TABLE, &[], 1)?.is_empty(),
+            channel_ids: Mutex::new(channel_ids),
+            inherited_slots: Mutex::new(read_table(&store, INHERITED_TABLE)?),
             accounts: Mutex::new(read_table(&store, ACCOUNT_TABLE)?),
             store,
             queue: Mutex::default(),
@@ -74,6 +84,22 @@ impl Accounting {
             commit_lock: tokio::sync::Mutex::default(),
             wakeup: Notify::new(),
         })
+    }
+
+    /// If the history begins with this process, notes which of `states` have a channel of another host.
+    pub(crate) fn inherit_channels(&self, states: &[Arc<SlotState>]) {
+        let is_inherited = |state: &&Arc<SlotState>| {
+            self.is_new && state.channel.as_ref().is_some_and(is_known_funded)
+        };
+        for state in states.iter().filter(is_inherited) {
+            self.inherited_slots.lock().insert(state.slot, ());
+            self.queue_writes([encode_write(INHERITED_TABLE, state.slot, Some(()))]);
+        }
+    }
+
+    /// Tells whether the history began with funded channels, as on a standby.
+    pub(crate) fn has_inherited_channels(&self) -> bool {
+        !self.inherited_slots.lock().is_empty()
     }
 
     /// Queues `writes` for one atomic commit, and returns the index of that batch.

@@ -48,6 +48,7 @@ impl ChannelTask {
         // From the timeout on, the read above has found the funding in the mempool.
         self.is_funding_broadcast = result.is_ok() || may_be_timed_out;
         self.funding_height = height.filter(|_| result.is_ok());
+        self.handle.shared.lock().funding_error = result.as_ref().err().map(ToString::to_string);
         if let Err(error) = result {
             // A hostile node's terms can name any inputs, so a force close must free them.
             if self.handle.is_closing() {

@@ -79,6 +79,8 @@ pub(super) struct Shared {
     pub is_shutting_down: bool,
     pub close_reason: Option<String>,
     pub resolution_evidence: Option<Evidence>,
+    /// Why the last broadcast of our unconfirmed funding transaction failed.
+    pub funding_error: Option<String>,
     /// Whether the channel was abandoned because its funding did not confirm.
     is_unfunded: bool,
     /// The first `error` that the peer sent before its funding confirmed, or during a mutual close.
@@ -116,6 +118,7 @@ impl ChannelHandle {
                 is_shutting_down: false,
                 close_reason: None,
                 resolution_evidence: None,
+                funding_error: None,
                 is_unfunded: false,
                 deferred_failure_reason: None,
                 routed_tickets: BTreeSet::new(),
@@ -408,6 +411,14 @@ impl ChannelHandle {
             .get_unspent_output(&context.parameters().funding_outpoint))
         .filter(|confirmed| confirmed.output == context.build_funding_output())
         .map_or(0, |confirmed| confirmed.depth)
+    }
+
+    /// Returns why our funding transaction is not broadcast, while the node still retries it.
+    pub fn get_funding_error(&self) -> Option<String> {
+        let shared = self.shared.lock();
+        let is_retried =
+            get_channel(&shared.state).phase == Phase::Opening && shared.close_reason.is_none();
+        shared.funding_error.clone().filter(|_| is_retried)
     }
 
     /// Closes the channel without a transaction.

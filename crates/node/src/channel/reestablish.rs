@@ -191,6 +191,8 @@ impl ChannelTask {
             if depth == 0 {
                 self.broadcast_funding().await;
                 self.check_funding_timeout().await;
+            } else {
+                self.handle.shared.lock().funding_error = None;
             }
             if depth
                 < self

@@ -103,7 +103,7 @@ impl ChannelTask {
         let mut planner = Planner::new(
             get_channel(&state),
             state.get_next_local_number(),
-            client.cluster().quorums().allows_merged_steps,
+            client.cluster().allows_new_merged_steps(),
         );
         if let Some(session) = self.session.as_ref().filter(|session| session.is_usable) {
             let messages = session.get_peer_messages();

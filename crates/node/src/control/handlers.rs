@@ -31,8 +31,8 @@ pub(crate) async fn handle_request(
     node: &Arc<Node>,
     request: Request,
 ) -> Result<Value, ControlError> {
-    // A fenced node still serves its history, which its successor may lack.
-    if matches!(request, Request::ListHistory(_)) {
+    // A fenced node still serves its history and its fees, which its successor may lack.
+    if matches!(request, Request::ListHistory(_) | Request::GetFees) {
         return execute_request(node, request).await;
     }
     if node.client.is_fenced() {
@@ -169,7 +169,18 @@ fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
         .map_err(|error| ControlError::Refused(error.to_string()))?;
     let mut summaries = list_summaries(node);
     summaries.retain(|summary| summary.phase != ChannelPhase::Closed);
+    let handles = node.registry.list_channels();
+    let funding_errors = Vec::from_iter(
+        handles
+            .iter()
+            .filter_map(|handle| handle.get_funding_error()),
+    );
+    let is_ready = |summary: &&ChannelSummary| summary.phase == ChannelPhase::Ready;
     Ok(NodeInfo {
+        ready_channel_count: summaries.iter().filter(is_ready).count(),
+        failing_funding_count: funding_errors.len(),
+        funding_error: funding_errors.into_iter().next(),
+        lacks_fee_policy: node.accounting.has_inherited_channels() && node.fee_policies.is_empty(),
         wallet_address: address.to_string(),
         wallet_balance_sat: node.onchain.get_wallet().get_balance_sat(Account::Wallet),
         height: node.follower.get_height(),

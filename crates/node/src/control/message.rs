@@ -138,6 +138,17 @@ pub struct NodeInfo {
     pub channel_count: usize,
     /// Channels that can forward now.
     pub usable_channel_count: usize,
+    /// Channels that could forward if their peers were connected.
+    #[serde(default)]
+    pub ready_channel_count: usize,
+    /// Opening channels whose funding transaction the node fails to broadcast.
+    #[serde(default)]
+    pub failing_funding_count: usize,
+    /// The last error of one of them.
+    pub funding_error: Option<String>,
+    /// Whether this host has taken over channels, and has no fee policy.
+    #[serde(default)]
+    pub lacks_fee_policy: bool,
     /// The lowest expiry of a pending HTLC.
     pub nearest_htlc_expiry: Option<u32>,
     /// Why a new HTLC would be refused now, whatever its route.

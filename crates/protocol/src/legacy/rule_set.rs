@@ -9,6 +9,8 @@ use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step, Transit
 pub enum RuleSet {
     /// The rules for every new vote.
     Current,
+    /// It also allows a merged step with 2K devices or more.
+    Format5,
     /// Without the checks that format 4 lacked or made on a smaller total. It leaves an allowance table
     /// at version 2, and records no `peak_fee_exposure_sat` within `max_dust_exposure_sat`.
     Format4,
@@ -19,7 +21,12 @@ pub enum RuleSet {
 
 impl RuleSet {
     /// For a step that is certified, or that a voter has stored as pending.
-    pub const STORED: &[Self] = &[Self::Current, Self::Format4, Self::Format2];
+    pub const STORED: &[Self] = &[Self::Current, Self::Format5, Self::Format4, Self::Format2];
+
+    /// Tells whether the checks that format 5 added apply.
+    pub(crate) fn has_format_5_checks(self) -> bool {
+        matches!(self, Self::Current | Self::Format5)
+    }
 }
 
 impl Transition {

@@ -29,7 +29,7 @@ impl Draft<'_> {
         Rule::CommitmentOrder.require(
             number == 0
                 || self.parent.get_next_local_number() > 0
-                || self.rules != RuleSet::Current,
+                || !self.rules.has_format_5_checks(),
             "our commitment 0 in an earlier step",
             format_args!("peer commitment {number}"),
         )?;
@@ -65,7 +65,7 @@ impl Draft<'_> {
             }
         }
         match self.rules {
-            RuleSet::Current | RuleSet::Format4 => {
+            RuleSet::Current | RuleSet::Format5 | RuleSet::Format4 => {
                 record_fee_exposure(channel, self.limits, self.rules)
             }
             RuleSet::Format2 => Ok(()),
@@ -225,10 +225,14 @@ impl Draft<'_> {
 
 /// A merged step starts with its hold, which a ballot can then validate by itself. It stores no
 /// secret for a commitment that it signs, so the peer's new updates stay revocable until a later step.
-pub(super) fn is_mergeable(cluster: &Cluster, operations: &[Operation]) -> bool {
+pub(super) fn is_mergeable(cluster: &Cluster, operations: &[Operation], rules: RuleSet) -> bool {
     let mut from_signing = (operations.iter())
         .skip_while(|operation| !matches!(operation, Operation::SignRemote { .. }));
-    cluster.quorums().allows_merged_steps
+    let is_allowed = match rules {
+        RuleSet::Current => cluster.allows_new_merged_steps(),
+        _ => cluster.quorums().allows_merged_steps,
+    };
+    is_allowed
         && find_hold(operations).is_some()
         && !from_signing.any(|operation| matches!(operation, Operation::StoreRemoteSecret { .. }))
 }

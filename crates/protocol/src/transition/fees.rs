@@ -111,7 +111,7 @@ pub(super) fn record_fee_exposure(
     let exposure_sat = trimmed_msat / 1000 + parameters.funder.select(0, paid_sat);
     // An amount within this step's limit can exceed a later version's, or the current one's.
     let unrecorded_sat = match rules {
-        RuleSet::Current => 0,
+        RuleSet::Current | RuleSet::Format5 => 0,
         _ => limits.max_dust_exposure_sat,
     };
     if exposure_sat > unrecorded_sat.max(2 * ANCHOR_SAT) {

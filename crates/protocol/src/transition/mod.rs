@@ -155,7 +155,7 @@ impl Transition {
                     parent_digest,
                     operations,
                     operations_digest: OnceCell::new(),
-                    is_mergeable: commitments::is_mergeable(cluster, operations),
+                    is_mergeable: commitments::is_mergeable(cluster, operations, rules),
                     state,
                     effects: Effects::default(),
                 };
@@ -188,7 +188,7 @@ impl Draft<'_> {
     /// Format 4 accepted the approvals of an earlier roster in a new step.
     fn verify_approval<'a>(&self, approval: &'a Approval) -> Result<&'a Act, Refusal> {
         match self.rules {
-            RuleSet::Current => approval.verify(self.cluster),
+            RuleSet::Current | RuleSet::Format5 => approval.verify(self.cluster),
             RuleSet::Format4 | RuleSet::Format2 => approval.verify_with_any_roster(self.cluster),
         }
     }
@@ -270,7 +270,7 @@ impl Draft<'_> {
             }
         }
         // A channel that an earlier format opened with such keys can only close.
-        if self.rules == RuleSet::Current
+        if self.rules.has_format_5_checks()
             && matches!(
                 operation,
                 Operation::Open(_) | Operation::SignRemote { .. } | Operation::RevokeLocal { .. }

@@ -125,7 +125,7 @@ impl Draft<'_> {
             remote_config: opening.remote_config,
         };
         terms.check_under(self.limits, self.rules)?;
-        if self.rules == RuleSet::Current {
+        if self.rules.has_format_5_checks() {
             (self.effects.link_checks).push(LinkCheck::OpeningTerms(Box::new(terms)));
         }
         let musig = MusigContext::new(

@@ -9,7 +9,7 @@ use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
-use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
+use super::{Draft, LinkCheck, get_channel, refuse_order};
 use crate::{
     Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, MAX_PAYMENT_COUNT, PAYMENT_SLOT,
     Payment, PaymentEntry, PaymentRecord, PaymentTable, Refusal, Route, Rule, Ticket, Violation,
@@ -43,7 +43,7 @@ impl Draft<'_> {
             self.limits.min_expiry_gap_blocks.into(),
         )?;
         live.link = HtlcRouting::Incoming(Some(route));
-        if self.rules == RuleSet::Current
+        if self.rules.has_format_5_checks()
             && channel
                 .find_htlc(Side::Remote, htlc_id)
                 .is_some_and(|live| channel.is_dust(live))

@@ -113,7 +113,7 @@ impl Draft<'_> {
             check_htlc_limits(channel, sender)?;
             let mut offers = (channel.htlcs[previous_htlc_count..].iter())
                 .filter(|live| live.is_newly_offered() && !live.is_probe());
-            if self.rules == RuleSet::Current && offers.any(|live| channel.is_dust(live)) {
+            if self.rules.has_format_5_checks() && offers.any(|live| channel.is_dust(live)) {
                 check_dust_exposure(self.parent.slot, channel, self.limits, |_| false)?;
             }
         }
@@ -197,7 +197,7 @@ impl Draft<'_> {
                         let dust_limit_sat = channel.parameters().get_config(owner).dust_limit_sat;
                         !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
                     });
-                    if has_output && self.rules == RuleSet::Current {
+                    if has_output && self.rules.has_format_5_checks() {
                         (self.effects.link_checks).push(LinkCheck::ProbeExpiry(htlc.cltv_expiry));
                     }
                 }

@@ -185,6 +185,7 @@ impl Checker {
                     .collect(),
                 commitments: history.signed_commitments.clone(),
                 voters,
+                pending_revocations: Vec::new(),
             };
             (evidence.states.iter_mut())
                 .for_each(|state| self.keys.cluster.resolve_sharings(state));

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
     Act, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId, Evidence,
-    Freeze, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule, SlotReport, Update,
-    VoterIndex,
+    Freeze, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule, RuleSet,
+    SlotReport, Update, VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::verify_scripts;
@@ -645,30 +645,32 @@ fn disjoint_recoveries_sign_at_most_one_version() {
     assert_eq!(first, second);
 }
 
-/// An open bug; see `journal/bugs/disjoint-recoveries-share-a-nonce.md`.
+/// Such a cluster keeps its ballots, for the merged steps that were pending at the upgrade.
 #[test]
-#[should_panic(expected = "two versions are signed with one nonce")]
-fn disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version() {
+fn upgraded_cluster_with_disjoint_sets_of_k_devices_takes_only_stored_merged_steps() {
     let mut fixture = Fixture::start_with_shape((3, 7, 0));
-    fixture.node.colluders.clear();
-    let versions = [[0, 1, 2], [3, 4, 5]].map(|devices| {
-        let (step, proposal) = fixture.prepare_merged_step(false);
-        fixture.propose_step(&step, &devices);
-        (devices, proposal)
-    });
-    let is_signed = versions.map(|(devices, proposal)| {
-        let mut recovery = fixture.freeze_devices(devices);
-        for device in devices {
-            fixture.bind_device(&mut recovery, device, &proposal);
-        }
-        recovery
-            .sign_close(&fixture.submit_plan(devices, &proposal))
-            .is_ok()
-    });
-    assert_ne!(
-        is_signed, [true; 2],
-        "two versions are signed with one nonce"
-    );
+    let node = &mut fixture.node;
+    node.colluders.clear();
+    node.targets = (0..7).collect();
+    let operations = (fixture.channel.build_merged_step(node, false, Vec::new())).unwrap();
+    assert!(node.prepare_step(SLOT, operations.clone()).state.is_err());
+    let mut step = node.prepare_step_under(SLOT, operations, RuleSet::Format5);
+    let vote_on_step = |voter| {
+        let colluder = fixture.cluster.keys.create_colluder(voter).unwrap();
+        colluder.vote_on_step(step.signed.step.header).vote
+    };
+    let votes = [0, 1, 2].map(vote_on_step);
+    // Only K votes show that an honest voter has stored the step.
+    for (stored_count, expected_count) in [(0, 0), (2, 0), (3, 7)] {
+        step.statements = Arc::new(votes[..stored_count].to_vec());
+        assert_eq!(node.collect_votes(&step).votes.len(), expected_count);
+    }
+    let (certified, hold) = (node.certified[&SLOT].clone(), step.find_hold());
+    let entries = node.enter_ballot(SLOT, &[]).unwrap();
+    let proposal = BallotProposal::Fresh { certified, hold };
+    let lock = node.prepare_ballot(1, &proposal, entries).unwrap();
+    let certificate = node.commit_ballot(&lock).unwrap();
+    fixture.assert_closes(&certificate);
 }
 
 /// A stolen watchtower key could otherwise stop all payments and allowances for good.

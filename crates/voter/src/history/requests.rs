@@ -55,7 +55,10 @@ pub(crate) fn serve_history(
         }
         HistoryRequest::GetProgress => {
             store.flush_history()?;
-            HistoryResponse::Progress(store.get_history_progress())
+            HistoryResponse::Progress(lnquorum_protocol::history::HistoryProgress {
+                is_set_to_prune: service.recent_history_count.is_some(),
+                ..store.get_history_progress()
+            })
         }
         // Two pruning voters must not rely on each other.
         HistoryRequest::GetPrefixes { .. } if service.recent_history_count.is_some() => {

@@ -95,7 +95,8 @@ impl StatusReport {
             self.check_fee_reserve(),
             self.check_missing_budgets(),
         ];
-        let mut problems = Vec::from_iter(checks.into_iter().flatten());
+        let checks = checks.into_iter().chain(self.check_channels());
+        let mut problems = Vec::from_iter(checks.chain([self.check_pruning()]).flatten());
         for problem in self.list_node_refusals() {
             if problems.iter().all(|other| other.code != problem.code) {
                 problems.push(problem);
@@ -124,6 +125,19 @@ impl StatusReport {
     fn check_quorum(&self, name: &str, quorum: usize, verdicts: [Verdict; 3]) -> Option<Problem> {
         let (count, worst) = find_shortage(self.voters.iter(), quorum, VoterRow::is_usable)?;
         let verdicts = verdicts.map(|verdict| verdict.min(worst));
+        let other_key_count = (self.voters.iter())
+            .filter(|voter| voter.has_other_key)
+            .count();
+        if count + other_key_count >= quorum {
+            return Some(Problem {
+                code: "outdated_manifest",
+                reason: format!(
+                    "{other_key_count} voters have other keys than this directory's manifest"
+                ),
+                remedy: "after a rotation, run `rotation join` on this directory; otherwise check their addresses",
+                verdicts: [Unknown; 3],
+            });
+        }
         let sealed_count = self.voters.iter().filter(|voter| voter.is_sealed()).count();
         if sealed_count > 0 {
             return Some(Problem {
@@ -179,6 +193,49 @@ impl StatusReport {
                 "the voters lack {count} paid parts, which another host would pay again"
             ),
             remedy: "keep the node running until it has uploaded them, and do not fail over",
+            verdicts: [Yes; 3],
+        })
+    }
+
+    fn check_channels(&self) -> [Option<Problem>; 3] {
+        let channels = self.node_channels.clone().unwrap_or_default();
+        let (ready_count, failing_count) = (channels.ready_count, channels.failing_funding_count);
+        [
+            (ready_count > 0 && channels.usable_count == 0).then(|| Problem {
+                code: "no_usable_channel",
+                reason: format!("none of the {ready_count} ready channels has a connected peer"),
+                remedy: "check that the peers can reach the node's peer port",
+                verdicts: [No, Yes, Yes],
+            }),
+            channels.funding_error.map(|error| Problem {
+                code: "failing_fundings",
+                // A faulty voter chooses some of this text.
+                reason: format!(
+                    "{failing_count} fundings are not broadcast ({})",
+                    error.replace(char::is_control, " ")
+                ),
+                remedy: "remove the cause, or cancel them with `channel close --force`",
+                verdicts: [Yes; 3],
+            }),
+            channels.lacks_fee_policy.then(|| Problem {
+                code: "no_routing_fees",
+                reason: "this host has taken over the channels without their routing fees, and charges none".into(),
+                remedy: "run `fees set`, with 0 to keep that",
+                verdicts: [Yes; 3],
+            }),
+        ]
+    }
+
+    /// One of any K devices must keep the whole history, so K that are set to prune block all pruning.
+    fn check_pruning(&self) -> Option<Problem> {
+        let histories = self.iter_devices().filter_map(|voter| voter.history);
+        let count = histories.filter(|history| history.is_set_to_prune).count();
+        (count >= self.threshold.into()).then(|| Problem {
+            code: "blocked_pruning",
+            reason: format!(
+                "{count} devices have recent_history_count, so no voter prunes its history"
+            ),
+            remedy: "remove it from all but K-1 devices, and restart them",
             verdicts: [Yes; 3],
         })
     }

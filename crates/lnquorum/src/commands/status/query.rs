@@ -35,8 +35,19 @@ pub struct NodeAnswer {
     pub health: Health,
     pub htlc_refusal: Option<HtlcRefusal>,
     pub uncertified_part_count: usize,
+    pub channels: NodeChannels,
     /// By voter; empty unless it was requested.
     pub histories: Vec<Option<HistoryProgress>>,
+}
+
+/// What only the node knows of its channels. See [`control::NodeInfo`].
+#[derive(Clone, Default, serde::Serialize)]
+pub struct NodeChannels {
+    pub ready_count: usize,
+    pub usable_count: usize,
+    pub failing_funding_count: usize,
+    pub funding_error: Option<String>,
+    pub lacks_fee_policy: bool,
 }
 
 /// The error of a query that got neither an answer nor a refusal.
@@ -108,6 +119,13 @@ pub async fn query_node(
             health: serde_json::from_value(info.health)?,
             htlc_refusal: info.htlc_refusal,
             uncertified_part_count: info.uncertified_part_count,
+            channels: NodeChannels {
+                ready_count: info.ready_channel_count,
+                usable_count: info.usable_channel_count,
+                failing_funding_count: info.failing_funding_count,
+                funding_error: info.funding_error,
+                lacks_fee_policy: info.lacks_fee_policy,
+            },
         })
     };
     Some(run_with_timeout(query).await)

@@ -4,10 +4,10 @@ use lnquorum_client::{HtlcRefusal, VoterHealth, VoterState};
 use lnquorum_protocol::history::HistoryProgress;
 use lnquorum_protocol::{Cluster, FeeReserveUsage, Limits, Settings, WatchtowerPass};
 use lnquorum_setup::{KeyNames, Name, get_unix_time_s};
-use lnquorum_transport::ReceiveError;
+use lnquorum_transport::{ConnectError, ReceiveError};
 use serde::Serialize;
 
-use super::query::{NodeAnswer, QueryTimeout, VoterAnswer};
+use super::query::{NodeAnswer, NodeChannels, QueryTimeout, VoterAnswer};
 
 /// A voter whose bitcoind answers but gets no blocks falls further behind than this.
 const MAX_LEDGER_LAG_BLOCKS: u64 = 6;
@@ -32,6 +32,8 @@ pub struct StatusReport {
     pub close_margin: isize,
     pub ledger_height: Option<u64>,
     pub open_channel_count: Option<u64>,
+    /// `None` if the node cannot be asked.
+    pub node_channels: Option<NodeChannels>,
     pub pending_htlc_count: Option<u64>,
     pub nearest_htlc_expiry: Option<u32>,
     /// Slots that the node can reserve without all N devices.
@@ -104,6 +106,8 @@ pub struct VoterRow {
     pub error: Option<String>,
     /// Whether its frames have another version.
     pub has_other_release: bool,
+    /// Whether its address answers with another key than the manifest's.
+    pub has_other_key: bool,
     pub round_trip_ms: Option<f64>,
     pub step_count: Option<u64>,
     pub lag_step_count: Option<u64>,
@@ -262,6 +266,7 @@ impl StatusReport {
                 .iter()
                 .filter_map(|answer| answer.overview.channels.nearest_htlc_expiry)
                 .min(),
+            node_channels: node.as_ref().ok().map(|node| node.channels.clone()),
             free_slot_count: health.map(|health| health.free_slot_count),
             slot_pool_error: health.and_then(|health| health.slot_pool_error.clone()),
             node_error: node.as_ref().err().map(|error| format!("{error:#}")),
@@ -313,6 +318,10 @@ impl VoterRow {
             has_other_release: matches!(
                 error.and_then(|error| error.downcast_ref()),
                 Some(ReceiveError::UnsupportedVersion(_))
+            ),
+            has_other_key: matches!(
+                error.and_then(|error| error.downcast_ref()),
+                Some(ConnectError::Authentication(_))
             ),
             round_trip_ms: answer.map(|answer| answer.round_trip.as_micros() as f64 / 1000.0),
             step_count,

@@ -15,6 +15,7 @@ fn build_report() -> StatusReport {
         state: Some(VoterState::Ready),
         error: None,
         has_other_release: false,
+        has_other_key: false,
         round_trip_ms: None,
         step_count: Some(0),
         lag_step_count: Some(0),
@@ -104,6 +105,19 @@ fn node_is_unhealthy_until_it_has_uploaded_its_payments() {
         |report| report.uncertified_part_count = 1,
         [Yes; 3],
         &["uncertified_payments"],
+    );
+}
+
+#[test]
+fn k_devices_that_are_set_to_prune_are_reported() {
+    let set_to_prune = |voter: &mut VoterRow| {
+        voter.history.get_or_insert_default().is_set_to_prune = true;
+    };
+    assert_diagnosis(modify_voters(2, set_to_prune), [Yes; 3], &[]);
+    assert_diagnosis(
+        modify_voters(3, set_to_prune),
+        [Yes; 3],
+        &["blocked_pruning"],
     );
 }
 

@@ -123,6 +123,9 @@ impl Display for StatusReport {
             output,
             "Channels      {channel_count} open, {htlc_count} HTLCs pending"
         )?;
+        if let Some(channels) = &self.node_channels {
+            writeln!(output, "              {} usable", channels.usable_count)?;
+        }
         if let Some(expiry) = self.nearest_htlc_expiry {
             let block_count = self
                 .ledger_height

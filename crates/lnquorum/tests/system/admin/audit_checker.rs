@@ -114,6 +114,7 @@ impl Fixture {
             states: vec![state.clone()],
             commitments: vec![self.held.get_local_commitment(0).unwrap()],
             voters: (0..7).map(build_voter).collect(),
+            pending_revocations: Vec::new(),
         }
     }
 
@@ -337,9 +338,7 @@ fn terms_of_a_merged_step_forbid_a_signature_once_the_revocation_is_certified() 
     );
 }
 
-/// An open bug; see `journal/bugs/audit_misses_hidden_certificate.md`.
 #[test]
-#[should_panic(expected = "the audit reports no conflict")]
 fn signature_after_a_quorum_of_merged_votes_is_reported_without_their_certificate() {
     let fixture = Fixture::new(false);
     let votes = (0..5).map(|device| {
@@ -347,8 +346,13 @@ fn signature_after_a_quorum_of_merged_votes_is_reported_without_their_certificat
         (device, Output::Merged { number: 0, terms })
     });
     let outputs = Vec::from_iter(votes.chain((0..3).map(|device| fixture.sign(device))));
-    let findings = fixture.list_findings(&fixture.held, &outputs, &[]);
-    assert!(!findings.is_empty(), "the audit reports no conflict");
+    let mut evidence = fixture.build_evidence(&fixture.held, &outputs);
+    // A sibling's certificate or an invalid signature of the peer has voided the step.
+    assert!(fixture.audit_evidence(&evidence, &[]).is_clean());
+    evidence.pending_revocations = (0..5).map(|device| (device, 0)).collect();
+    let report = fixture.audit_evidence(&evidence, &[]);
+    assert_eq!(report.undecided_commitments, [(SLOT, 0)].into());
+    assert!(!report.is_clean() && report.to_string().contains("UNKNOWN"));
 }
 
 #[test]

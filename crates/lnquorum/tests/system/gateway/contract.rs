@@ -51,6 +51,18 @@ async fn refused_mutual_close_leaves_the_channel_open() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn push_approval_of_a_fundee_is_refused() {
+    let fixture = Fixture::start_with_channel().await;
+    let request = proto::SetupChannelRequest {
+        push_approval: vec![0],
+        ..fixture.setup.clone()
+    };
+    let status = call_twice!(fixture, setup_channel, request).unwrap_err();
+    assert_eq!(status.code(), Code::InvalidArgument);
+    assert!(status.message().contains("is_funder"), "{status}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refused_closing_proposal_keeps_the_closee_nonce() {
     let mut fixture = Fixture::start_with_channel().await;
     let request = proto::ChannelRequest { slot: fixture.slot };

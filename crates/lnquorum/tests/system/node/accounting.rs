@@ -11,6 +11,7 @@ use lnquorum_node::control::{
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
+use lnquorum_storage::{Batch, StorageError, Store, Table};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{HtlcChange, Payment, Resolution};
 
@@ -339,6 +340,59 @@ async fn check_csv_and_ranges(fixture: &Fixture, entries: &[HistoryEntry]) {
     assert_eq!(read_history(fixture, " --until 2001-01-01").await, []);
     let error = fixture.run_command("history --from 2027-02-30").await;
     assert!(error.unwrap_err().contains("expected a UTC time"));
+}
+
+/// Without the owner, the peer's spend of its own output to our address would count as our sweep.
+#[tokio::test(flavor = "multi_thread")]
+async fn close_that_format_4_stored_gets_its_owner_from_the_ledger() {
+    const OUTPUT_TABLE: Table = Table(3);
+    // A record has a version, the owner's tag, a slot, from format 5 on a side, and an amount.
+    const TAG_INDEX: usize = 1;
+    const SIDE_INDEX: usize = 6;
+    let [unidentified_tag, identified_tag] = [1, 3];
+    let mut fixture = Fixture::start().await;
+    fixture.deposit_to_wallet(100_000).await;
+    fixture.force_close(fixture.outgoing).await;
+    fixture.wait_for_closing(fixture.outgoing).await;
+    let mine_until = async |fixture: &Fixture, kind, count| {
+        wait_until("the entry", async || {
+            fixture.ledger.mine(1).await.unwrap();
+            let entries = read_history(fixture, "").await;
+            (entries.iter().filter(|entry| entry.kind == kind).count() >= count).then_some(())
+        })
+        .await;
+    };
+    mine_until(&fixture, EntryKind::ChannelClose, 1).await;
+    let path = (fixture.cluster.get_data_directory(Process::Node)).join("payments");
+    let read_outputs = |tag| {
+        let mut outputs = BTreeMap::new();
+        let visit = |key: &[u8], value: &[u8]| {
+            outputs.extend((value[TAG_INDEX] == tag).then(|| (key.to_vec(), value.to_vec())));
+            Ok::<_, StorageError>(())
+        };
+        (Store::open(&path).unwrap().scan(OUTPUT_TABLE, visit)).unwrap();
+        outputs
+    };
+    fixture.cluster.stop(Process::Node).unwrap();
+    let (expected, mut batch) = (read_outputs(identified_tag), Batch::default());
+    assert!(expected.len() >= 2);
+    for (key, mut value) in expected.clone() {
+        value[TAG_INDEX] = unidentified_tag;
+        value.remove(SIDE_INDEX);
+        batch.put(OUTPUT_TABLE, key, value);
+    }
+    Store::open(&path).unwrap().commit(batch).unwrap();
+
+    fixture.start_node().await;
+    let entries = read_history(&fixture, "").await;
+    let deposits = (entries.iter()).filter(|entry| entry.kind == EntryKind::Deposit);
+    fixture.deposit_to_wallet(100_000).await;
+    mine_until(&fixture, EntryKind::Deposit, deposits.count() + 1).await;
+    fixture.cluster.stop(Process::Node).unwrap();
+    assert_eq!(read_outputs(unidentified_tag), BTreeMap::new());
+    let identified = read_outputs(identified_tag);
+    assert!(!identified.is_empty());
+    assert!((identified.iter()).all(|(key, value)| expected[key] == *value));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,8 +6,13 @@
 
 **Cause.** `Output::Merged` does not name its step. An honest device has the same log if a sibling without a revocation was certified, which voids those terms. So a full signature takes K faulty voters, which must also keep true logs.
 
-**Open.** Counting the terms while the device's revoke watermark covers them was considered: a restart can move that watermark on an honest device, so it would blame honest ones.
-By reading, no rule on today's logs is sound. A device logs its terms before it checks the peer's signatures, so after a step with invalid ones, five honest devices have the logs of the test below.
-A fix needs the step's digest in the log, the witnesses' pending steps, and a replay of the step under its settings. It was not built.
+**Fix.** No rule on the output log alone is sound, so the audit also reads the device's pending steps. If a signer still has a merged step that revokes the signed commitment, the result is unknown, with exit status 3.
+A certificate of a sibling has removed that step from an honest device.
 
-**Test.** `signature_after_a_quorum_of_merged_votes_is_reported_without_their_certificate`, which is expected to fail.
+**Rejected.**
+
+- Unknown for any logged terms. A device logs them before it checks the peer's signatures, so one invalid signature would make every later audit unknown. The audit checks that step's signatures instead.
+- Unknown if any device has the step. An honest minority keeps it while a quorum without it closes.
+- Counting the terms while the revoke watermark covers them. A restart can move that watermark on an honest device.
+
+**Test.** `signature_after_a_quorum_of_merged_votes_is_reported_without_their_certificate`.

@@ -26,9 +26,11 @@ Before commitment 0 is certified no close is possible. Without witnesses such a 
 
 **Tests.** `rotation::unfunded_channel`, and the tests of unfunded channels in `scripted::rotation`. The model does not have this rule.
 
-**Open.** These still block, and each has an expected failure in `scripted::rotation`:
+**Without a safe close.** These two pass only with `--abandon SLOT` on every console. The slot is then carried like a resolved one, and devices refuse its funding, which a hidden certificate of commitment 0 would otherwise allow:
 
 - a merged step or ballot whose only close certificate is for a commitment that a continuing voter has voted to revoke in a step of its own;
 - a step before commitment 0 is certified, if the cluster has witnesses but no update quorum continues.
+
+Abandoning without consent was rejected: the funding may be withheld and appear later, and emptying the wallet does not void it. A separate error that advised the option was tried. It also appeared for a step that a second drain finishes, so it invited a needless loss.
 
 By reading, a recovery closes a channel of the table's second row only if its plan has that commitment. Every device stores the certificate at the next roster's first force close.

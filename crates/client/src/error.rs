@@ -38,7 +38,9 @@ pub enum ClientError {
     #[error("a rotation has retired slot {0} during its opening, so it takes no further step")]
     RetiredSlot(Slot),
     /// No device signs a commitment of the slot again.
-    #[error("the channel of slot {0} was resolved on the ledger before a rotation")]
+    #[error(
+        "the channel of slot {0} was resolved on the ledger before a rotation, or abandoned in one"
+    )]
     ResolvedSlot(Slot),
     /// The slot's state has changed by another step, or an amendment has made the step invalid.
     /// Call [`crate::Client::resume_slot`].

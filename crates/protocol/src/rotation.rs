@@ -358,7 +358,7 @@ impl Cluster {
         })
     }
 
-    /// Tells whether a rotation has carried the keys of `slot` without a point, as for a resolved channel.
+    /// Tells whether a rotation has carried the keys of `slot` without a point, as for a resolved or abandoned channel.
     pub fn is_resolved_before_rotation(&self, slot: Slot) -> bool {
         self.is_carried_slot(slot)
             && self.find_close_limit(slot).is_none()
@@ -374,6 +374,16 @@ impl Cluster {
 
     /// Checks the `seals` of all voters that continue, and returns what the next roster takes over.
     pub fn check_seals(&self, seals: &[(VoterIndex, &Seal)]) -> Result<CarryPlan, SealError> {
+        self.check_seals_abandoning(seals, &[])
+    }
+
+    /// [`Self::check_seals`] with the operator's consent to sign no commitment of `abandoned_slots`
+    /// again. That applies only to an unfunded channel for which no [`CloseLimit`] is safe.
+    pub fn check_seals_abandoning(
+        &self,
+        seals: &[(VoterIndex, &Seal)],
+        abandoned_slots: &[Slot],
+    ) -> Result<CarryPlan, SealError> {
         let signer_count = usize::from(self.threshold().k());
         // A replaced voter states nothing, and K-1 others can omit a vote.
         let unstated_count = self.voters().len().saturating_sub(seals.len()) + signer_count - 1;
@@ -394,7 +404,7 @@ impl Cluster {
             (lineage.as_ref()).map_or_else(BTreeMap::new, |lineage| lineage.close_limits.clone());
         let is_resolved = |slot| self.is_resolved_before_rotation(slot);
         let is_certified = |slot, certificate: &_| self.has_certified_close(slot, certificate);
-        limits.check_seals(seals, is_resolved, is_certified, &mut plan)?;
+        limits.check_seals(seals, abandoned_slots, is_resolved, is_certified, &mut plan)?;
         plan.targets.push(CarryTarget {
             id: SecretId::Wallet,
             point: self.manifest().wallet_key.public_key(),
@@ -422,6 +432,7 @@ impl VoteLimits {
     fn check_seals(
         &self,
         seals: &[(VoterIndex, &Seal)],
+        abandoned_slots: &[Slot],
         was_resolved: impl Fn(Slot) -> bool,
         is_certified: impl Fn(Slot, &CloseCertificate) -> bool,
         plan: &mut CarryPlan,
@@ -469,7 +480,14 @@ impl VoteLimits {
                     _ => {
                         let limit =
                             self.choose_close_limit(seals, |close| is_certified(slot, close));
-                        plan.close_limits.insert(slot, limit.ok_or(error)?);
+                        let is_unfunded =
+                            seals.iter().all(|(_, seal)| seal.get_unfunded().is_some());
+                        match limit {
+                            Some(limit) => drop(plan.close_limits.insert(slot, limit)),
+                            // Without a point and a limit, the next roster treats it as resolved.
+                            None if is_unfunded && abandoned_slots.contains(&slot) => {}
+                            None => return Err(error),
+                        }
                         plan.retired_slots.insert(slot);
                         plan.targets.extend(targets.iter().filter(is_key).cloned());
                         continue;
@@ -580,7 +598,13 @@ mod tests {
             seal
         }));
         let seals = Vec::from_iter((0..).zip(&seals));
-        LIMITS.check_seals(&seals, |_| false, |_, _| false, &mut CarryPlan::default())
+        LIMITS.check_seals(
+            &seals,
+            &[],
+            |_| false,
+            |_, _| false,
+            &mut CarryPlan::default(),
+        )
     }
 
     #[test]

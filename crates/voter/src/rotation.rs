@@ -65,14 +65,18 @@ impl StoppedVoter {
     }
 
     /// Takes every step that the files in the exchange directory allow. Once it is complete, the
-    /// voter has its new keys, and [`Self::finish_erasure`] follows. `carriers` is as in [`Handover::open`].
-    pub fn switch_keys(&mut self, carriers: Option<DeviceSet>) -> Result<Progress, VoterError> {
+    /// voter has its new keys, and [`Self::finish_erasure`] follows. The arguments are those of a [`Handover`].
+    pub fn switch_keys(
+        &mut self,
+        carriers: Option<DeviceSet>,
+        abandoned_slots: &[Slot],
+    ) -> Result<Progress, VoterError> {
         if let Some(manifest) = confirm_installation(&self.directory, &self.exchange_directory)? {
             return Ok(Progress::Complete(Box::new(manifest)));
         }
         let progress = match find_decided_manifest(&self.directory)? {
             Some(manifest) => Progress::Complete(Box::new(manifest)),
-            None => self.advance_handover(carriers)?,
+            None => self.advance_handover(carriers, abandoned_slots)?,
         };
         if let Progress::Complete(manifest) = &progress {
             self.prepare_records(manifest)?;
@@ -145,11 +149,16 @@ impl StoppedVoter {
     }
 
     /// The passphrases are read, and the drain is awaited, before the voter is paused.
-    fn advance_handover(&mut self, carriers: Option<DeviceSet>) -> Result<Progress, VoterError> {
+    fn advance_handover(
+        &mut self,
+        carriers: Option<DeviceSet>,
+        abandoned_slots: &[Slot],
+    ) -> Result<Progress, VoterError> {
         let mut handover = match self.handover.take() {
             Some(handover) => handover,
             None => Handover::open(&self.directory, &self.exchange_directory, carriers)?,
         };
+        handover.abandoned_slots = abandoned_slots.to_vec();
         let mut progress = Progress::Waiting(vec![DRAIN_FILE.into()]);
         if [DRAIN_FILE, MANIFEST_FILE]
             .iter()

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use lnquorum_console::relay::MAX_ROTATION_BYTES;
 use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::Slot;
 use lnquorum_setup::rotation::{
     NextKeyCeremony, confirm_installation, create_next_identity, create_next_roster,
     publish_address,
@@ -52,6 +53,9 @@ pub enum Step {
         /// K devices that continue, such as 0,2,3, and the same on every voter [default: the first K].
         #[arg(long, value_name = "INDEXES", value_parser = lnquorum_console::parse_devices)]
         carriers: Option<DeviceSet>,
+        /// Unfunded channels that only their peers can then close, and the same on every voter. Name one only if `switch` refuses it after a force close.
+        #[arg(long, value_name = "SLOTS", value_delimiter = ',')]
+        abandon: Vec<Slot>,
     },
     /// Step 4, on the watchtowers and the operator's host: install the next manifest once it exists.
     Join {
@@ -128,10 +132,14 @@ fn run_step(step: Step) -> anyhow::Result<()> {
             rounds.run_until_blocked(|| Ok((ceremony.advance()?, None)))?;
             println!("The next keys are ready. Go on only once EVERY voter has printed this.");
         }
-        Step::Switch { rounds, carriers } => {
+        Step::Switch {
+            rounds,
+            carriers,
+            abandon,
+        } => {
             let (mut voter, mut result) = (rounds.open_voter()?, None);
             rounds.run_until_blocked(|| {
-                Ok(match voter.switch_keys(carriers)? {
+                Ok(match voter.switch_keys(carriers, &abandon)? {
                     Progress::Waiting(missing_files) => {
                         (missing_files, voter.is_paused().then_some(PAUSE_TIMEOUT))
                     }

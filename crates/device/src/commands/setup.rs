@@ -514,7 +514,9 @@ pub(super) fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
         && !lineage.retired_slots.is_empty()
     {
         let slots = &lineage.retired_slots;
-        println!("Retired slots:   {slots:?} (a channel on them can only be force closed)");
+        println!(
+            "Retired slots:   {slots:?} (a channel on them can only be force closed; if abandoned, only by its peer)"
+        );
     }
     Ok(())
 }

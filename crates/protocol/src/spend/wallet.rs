@@ -70,6 +70,11 @@ pub(super) fn draft_funding(
             "a channel that we fund",
             format_args!("slot {slot}"),
         )?;
+        Rule::Funding.require(
+            !validation_context.cluster.is_resolved_before_rotation(slot),
+            "a channel that we can close",
+            format_args!("slot {slot}, which a rotation has abandoned"),
+        )?;
         if state.get_next_local_number() == 0 {
             // Without a certified commitment the peer could hold the funds forever.
             return Err(Missing::State(slot).into());

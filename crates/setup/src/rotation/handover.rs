@@ -18,7 +18,7 @@ use lnquorum_crypto::{
     Digest, MaskKey, Point, SecretId, Signature, VoterSet, hash_tagged,
 };
 use lnquorum_protocol::{
-    CarryPlan, Cluster, Epoch, InheritedRecords, Lineage, Seal, SealError, VoterIndex,
+    CarryPlan, Cluster, Epoch, InheritedRecords, Lineage, Seal, SealError, Slot, VoterIndex,
 };
 use rayon::prelude::*;
 
@@ -38,7 +38,8 @@ const DRAIN_ADVICE: &str = "stop the commands, delete node.drain on every host a
     and repeat `rotation switch` and `rotation drain`";
 const ABORT_ADVICE: &str = "stop the commands, and run `rotation abort` on every voter";
 const CLOSE_ADVICE: &str = "force close that channel, and rotate once it is resolved";
-const UNFUNDED_ADVICE: &str = ", or at once if its funding has not confirmed";
+const UNFUNDED_ADVICE: &str = ", or at once if its funding has not confirmed; if that fails too, \
+    `rotation switch --abandon SLOT` on every voter leaves an unfunded channel's close to its peer";
 
 /// One voter's part in the rounds. It can be interrupted and resumed at any point.
 pub struct Handover {
@@ -47,6 +48,8 @@ pub struct Handover {
     plan: Plan,
     new_keys: KeyFile,
     carriers: DeviceSet,
+    /// See [`Cluster::check_seals_abandoning`].
+    pub abandoned_slots: Vec<Slot>,
     /// `None` on a replacement.
     old_keys: Option<VoterDirectory>,
     /// With its lineage. `None` on a replacement that lacks [`PARENT_MANIFEST_FILE`].
@@ -179,6 +182,7 @@ impl Handover {
             old_keys,
             plan,
             carriers,
+            abandoned_slots: Vec::new(),
             old_cluster: None,
             own_seal: None,
             own_records: None,
@@ -334,7 +338,8 @@ impl Handover {
             return Err(Interruption::MissingFiles(file_names));
         };
         let stated = Vec::from_iter(seals.iter().map(|(voter, old)| (*voter, &old.seal)));
-        let carry_plan = cluster.check_seals(&stated).map_err(convert_seal_error)?;
+        let carry_plan = (cluster.check_seals_abandoning(&stated, &self.abandoned_slots))
+            .map_err(convert_seal_error)?;
         self.receive_records(epoch)?;
         self.publish_shares(epoch, &seals, &carry_plan.targets)?;
         Ok(Attempt {

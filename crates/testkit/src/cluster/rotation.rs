@@ -22,6 +22,8 @@ pub struct LocalRotation {
     pub exchange_directory: PathBuf,
     /// Devices first.
     pub voter_names: Vec<Name>,
+    /// Further arguments of every `rotation switch`.
+    pub switch_options: Vec<String>,
     fingerprint_option: String,
     replace_options: Vec<String>,
 }
@@ -59,6 +61,7 @@ impl LocalRotation {
             options: cluster.options.clone(),
             exchange_directory: root.join(format!("rotation{}", root.read_dir()?.count())),
             voter_names: (0..cluster.voter_count()).map(get_name).collect(),
+            switch_options: Vec::new(),
             fingerprint_option: String::new(),
             replace_options: (replaced.iter())
                 .map(|voter| format!("--replace={}", get_name(*voter)))
@@ -137,8 +140,11 @@ impl LocalRotation {
         &self,
         other_commands: impl IntoIterator<Item = Command>,
     ) -> Result<(), ClusterError> {
-        let switches = (self.voter_names.iter())
-            .map(|name| self.build_command("rotation switch --wait", name));
+        let switches = (self.voter_names.iter()).map(|name| {
+            let mut command = self.build_command("rotation switch --wait", name);
+            command.args(&self.switch_options);
+            command
+        });
         let joins = self.build_join_commands(&COORDINATORS[1..])?;
         run_commands(&self.options, switches.chain(joins).chain(other_commands))
     }

@@ -12,7 +12,11 @@ use crate::node::fixture::{Fixture, wait_for_all_voters};
 const SLOT: u32 = 5_000;
 
 /// Makes the channel ready, and collects the votes on its first update. Returns the funding.
-async fn leave_unfinished_step(fixture: &mut Fixture, is_merged: bool) -> Transaction {
+async fn leave_unfinished_step(
+    fixture: &mut Fixture,
+    is_merged: bool,
+    enters_ballot: bool,
+) -> Transaction {
     fixture.cluster.kill(Process::Node);
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     let (ledger, runtime) = (fixture.ledger.clone(), tokio::runtime::Handle::current());
@@ -36,6 +40,9 @@ async fn leave_unfinished_step(fixture: &mut Fixture, is_merged: bool) -> Transa
         };
         let ballot = node.collect_votes(&node.prepare_step(SLOT, operations));
         assert_eq!(ballot.refusals, []);
+        if enters_ballot {
+            node.enter_ballot(SLOT, &[]).unwrap();
+        }
         funding.unwrap()
     };
     tokio::task::spawn_blocking(run_script).await.unwrap()
@@ -44,7 +51,7 @@ async fn leave_unfinished_step(fixture: &mut Fixture, is_merged: bool) -> Transa
 async fn check_replacement_and_close(witness_count: u8) {
     let configure = |options: &mut ClusterOptions| options.witness_count = Some(witness_count);
     let mut fixture = Fixture::start_with(configure, |_| {}).await;
-    let funding = leave_unfinished_step(&mut fixture, witness_count > 0).await;
+    let funding = leave_unfinished_step(&mut fixture, witness_count > 0, false).await;
     let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[0]).unwrap();
     let watchtower = fixture.connect_watchtower().await;
     let expected = watchtower.force_close(SLOT).await.unwrap().transaction;
@@ -76,4 +83,23 @@ async fn device_is_replaced_despite_a_step_and_the_next_roster_closes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn device_is_replaced_despite_a_ballot_and_the_next_roster_closes() {
     check_replacement_and_close(2).await;
+}
+
+/// Without a force close, the seals have a ballot and no close certificate.
+#[tokio::test(flavor = "multi_thread")]
+async fn device_is_replaced_once_a_channel_without_a_safe_close_is_abandoned() {
+    let configure = |options: &mut ClusterOptions| options.witness_count = Some(2);
+    let mut fixture = Fixture::start_with(configure, |_| {}).await;
+    leave_unfinished_step(&mut fixture, true, true).await;
+    let mut rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[0]).unwrap();
+    rotation.switch_options = vec![format!("--abandon={SLOT}")];
+    rotation.switch_running_cluster().unwrap();
+    restart_cluster(&mut fixture).await;
+    wait_for_all_voters(&fixture.control, &fixture.ledger).await;
+    fixture.check_forwarding().await;
+    let result = fixture.connect_watchtower().await.force_close(SLOT).await;
+    assert_eq!(
+        result.err(),
+        Some(lnquorum_client::ClientError::ResolvedSlot(SLOT))
+    );
 }

@@ -2,6 +2,11 @@
 
 use std::sync::Arc;
 
+use bitcoin::{Amount, OutPoint, TxOut};
+use lnquorum_channel::Side;
+use lnquorum_protocol::spend::{
+    Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
+};
 use lnquorum_protocol::{
     Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate, CloseLimit,
     LocalCommitment, Operation, Request, Response, Rule, SealError,
@@ -25,22 +30,37 @@ fn open_channel(cluster: &InProcessCluster, node: &mut Coordinator) -> ScriptedC
 
 /// Checks the seals of all voters but device 0.
 fn check_seals(cluster: &InProcessCluster) -> Result<CarryPlan, SealError> {
-    let seals = Vec::from_iter(cluster.hosts[1..].iter().map(|host| {
+    check_seals_from(cluster, 1, &[])
+}
+
+fn check_seals_from(
+    cluster: &InProcessCluster,
+    first_voter: u8,
+    abandoned_slots: &[u32],
+) -> Result<CarryPlan, SealError> {
+    let seals = Vec::from_iter(cluster.hosts[first_voter.into()..].iter().map(|host| {
         let voter = &host.lock().core;
         let mut seal = voter.build_seal(&[]).unwrap();
         voter.mark_unfunded_slots(&mut seal, &voter.list_unfunded_slots(&cluster.ledger));
         seal
     }));
-    (cluster.keys.cluster).check_seals(&Vec::from_iter((1..).zip(&seals)))
+    (cluster.keys.cluster).check_seals_abandoning(
+        &Vec::from_iter((first_voter..).zip(&seals)),
+        abandoned_slots,
+    )
 }
 
 /// Replaces device 0, and returns the old keys. The voters then need reports.
 fn replace_first_device(cluster: &mut InProcessCluster) -> ClusterKeys {
     let carry_plan = check_seals(cluster).unwrap();
+    install_next_keys(cluster, &carry_plan)
+}
+
+fn install_next_keys(cluster: &mut InProcessCluster, carry_plan: &CarryPlan) -> ClusterKeys {
     let lineage = &cluster.keys.cluster.manifest().lineage;
     let seed = 2 + (lineage.as_ref()).map_or(0, |lineage| lineage.earlier_voters.len() as u64);
     let keys = (cluster.keys)
-        .rotate_keys(&carry_plan, [0].into_iter().collect(), seed)
+        .rotate_keys(carry_plan, [0].into_iter().collect(), seed)
         .unwrap();
     for (voter, host) in cluster.hosts.iter().enumerate() {
         host.lock().install_keys(&keys, voter == 0);
@@ -493,11 +513,10 @@ fn step_that_runs_past_the_opening_does_not_block_a_rotation_without_witnesses()
     assert_eq!(check_seals(&cluster).unwrap().retired_slots, [SLOT].into());
 }
 
-/// An open bug: a force close repeats the stored certificate, under which devices 1 and 2 never sign.
+/// A force close repeats the stored certificate, under which devices 1 and 2 never sign.
 #[test]
-#[should_panic(expected = "Ballot")]
 fn close_of_a_partly_revoked_commitment_on_an_unfunded_channel_does_not_block_a_rotation() {
-    let cluster = start_cluster(2);
+    let mut cluster = start_cluster(2);
     let node = &mut cluster.connect_node();
     let mut channel = open_unfunded_channel(node);
     let first = node.get_state(SLOT).unwrap().get_local_commitment(0);
@@ -510,21 +529,88 @@ fn close_of_a_partly_revoked_commitment_on_an_unfunded_channel_does_not_block_a_
     node.sign_close(&certificate).unwrap();
     node.targets = (0..7).collect();
     node.enter_ballot(SLOT, &[]).unwrap();
-    check_seals(&cluster).unwrap();
+    assert!(matches!(
+        check_seals(&cluster),
+        Err(SealError::Ballot(SLOT, _))
+    ));
+    let state = node.get_state(SLOT).unwrap();
+    for abandoned_slots in [&[SLOT][..], &[]] {
+        let plan = check_seals_from(&cluster, 1, abandoned_slots).unwrap();
+        install_next_keys(&mut cluster, &plan);
+        node.cluster = cluster.keys.cluster.clone();
+        node.relay_reports();
+        assert!(node.cluster.is_retired_slot(SLOT));
+        for (device, number) in (0..5).flat_map(|device| [(device, 0), (device, 1)]) {
+            let commitment = state.get_local_commitment(number).unwrap();
+            let response = request_close_share(&cluster, node, device, commitment);
+            assert!(
+                matches!(response, Some(Response::Refused(_))),
+                "{response:?}"
+            );
+        }
+    }
 }
 
-/// An open bug: four voters cannot finish the step, and the replaced ones may have signed the funding with a liar.
+/// Four voters cannot finish the step, and the replaced ones may have signed the funding with a liar.
 #[test]
-#[should_panic(expected = "PendingStep")]
 fn first_commitment_in_flight_does_not_block_two_replacements_with_one_witness() {
+    let mut cluster = start_cluster(1);
+    let node = &mut cluster.connect_node();
+    let wallet_output = TxOut {
+        value: Amount::from_sat(20_000_000),
+        script_pubkey: node.cluster.wallet_script().clone(),
+    };
+    let wallet_inputs = vec![WalletInput {
+        outpoint: cluster.ledger.fund(&[wallet_output]).unwrap()[0],
+        value_sat: 20_000_000,
+    }];
+    cluster.ledger.mine(6);
+    let terms = ChannelOptions {
+        funder: Side::Local,
+        push_msat: 0,
+        ..ChannelOptions::default()
+    };
+    let fund = |output| {
+        let funding =
+            build_funding_transaction(&cluster.keys.cluster, vec![output], &wallet_inputs, 500);
+        OutPoint::new(funding.unwrap().compute_txid(), 0)
+    };
+    let (peer, state) = (Counterparty::new(0), node.reserve_slot(SLOT).unwrap());
+    let opening = peer.build_opening(&state, terms, fund).unwrap();
+    (node.submit(SLOT, vec![Operation::Open(Box::new(opening))])).unwrap();
+    let hold = (ScriptedChannel { slot: SLOT, peer }.build_hold(node, Vec::new())).unwrap();
+    let step = node.prepare_step(SLOT, vec![hold]);
+    let ballot = node.collect_votes(&step);
+    let hidden = node.certify_step(&step, &ballot).unwrap();
+    let result = check_seals_from(&cluster, 2, &[SLOT + 1]);
+    assert!(matches!(result, Err(SealError::PendingStep(SLOT, _))));
+
+    let plan = check_seals_from(&cluster, 2, &[SLOT]).unwrap();
+    install_next_keys(&mut cluster, &plan);
+    node.cluster = cluster.keys.cluster.clone();
+    node.relay_reports();
+    // The hidden certificate would otherwise let the next roster fund a channel that it cannot close.
+    for voter in 0..6 {
+        node.call(voter, Request::Adopt(hidden.clone()));
+    }
+    let request = SpendRequest {
+        account: Account::Wallet,
+        purpose: Purpose::Funding(vec![SLOT]),
+        wallet_inputs,
+        fee_sat: 500,
+    };
+    let error = (node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S)).unwrap_err();
+    assert!(error.to_string().contains("abandoned"), "{error}");
+}
+
+#[test]
+fn funded_channel_is_never_abandoned() {
     let cluster = start_cluster(1);
     let node = &mut cluster.connect_node();
     let mut channel = start_opening(&cluster, node, SLOT);
     let hold = channel.build_hold(node, Vec::new()).unwrap();
     node.collect_votes(&node.prepare_step(SLOT, vec![hold]));
-    let seals = Vec::from_iter(
-        (cluster.hosts[2..].iter()).map(|host| host.lock().core.build_seal(&[]).unwrap()),
-    );
-    let seals = Vec::from_iter((2..).zip(&seals));
-    cluster.keys.cluster.check_seals(&seals).unwrap();
+    cluster.ledger.mine(1);
+    let result = check_seals_from(&cluster, 2, &[SLOT]);
+    assert!(matches!(result, Err(SealError::PendingStep(SLOT, _))));
 }

@@ -1,0 +1,20 @@
+# Lost last messages, missing timeouts and one failure code
+
+**Found by** model-run tests after other implementations' public bugs.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A revocation before an orderly disconnect was dropped, and its channel closed at the expiry. | The task dropped a closed session with its queue. It also tested for the close after it had read the mailbox, so it could miss a last message. A failed write ended the reader. | A closed session stays until its commitments, revocations and closing signatures are processed. It signs no commitment. A failed write ends only the output. |
+| No forward failed back while only the node's bitcoind was down. | The client's precheck needed its own tip to show that no claim exists. | It presumes that, and has an update quorum check the step before it is logged. After a refusal the slot uses its own view for 10 s, so dry runs isolate that fail-back and other updates proceed. |
+| The reply timeout never fired on an opening channel. | It covered only ready ones, because a peer may forget the others. | A reply is owed in every phase, except before the funding confirms and after a close is broadcast. |
+| One empty channel failed forwards as `temporary_node_failure`. | That was the default for every refusal. | Each cause has its BOLT 4 code. Only outages and overload blame the node. |
+
+**Rejected.**
+
+- Processing only revocations after a close. One can be queued behind a commitment, and a dropped commitment leaves a fulfilled HTLC in ours, which also forces a close.
+- Skipping the precheck without asking the voters. A logged step cannot be withdrawn, so their refusal would close the incoming channel.
+- A timeout on `channel_ready` at our own depth. The peer's `minimum_depth` is not stored, and each disconnect interrupts its other channels. It is due at 144 confirmations.
+
+**Not changed.** A channel with one of our own payments in flight is still reestablished only with our own ledger view, because no voter checks that payment's failure.
+
+**Tests.** The cases `node/{revocation,commitment}_before_disconnect_is_discarded`, `node_ledger_outage_blocks_fail_back`, `opening_channel_awaits_reestablish_forever` and `exhausted_channel_fails_as_node`.

@@ -22,7 +22,7 @@ use tonic::transport::Server;
 
 pub use self::credentials::{CREDENTIALS_DIRECTORY, build_client_tls_config};
 pub use self::error::GatewayError;
-use self::proto::signer_server::SignerServer;
+use self::proto::signer_server::{Signer, SignerServer};
 use self::service::Service;
 
 /// The messages, the client and the server that are generated from the `.proto` file.
@@ -36,12 +36,19 @@ const MAX_CONCURRENT_CALL_COUNT: u32 = 4096;
 /// A caller gets an HTTP/2 ping this often, and is disconnected if it does not answer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// For the fuzzer: serves the calls without a listener, until the second value is dropped.
+/// The response of `FollowEvents`.
+#[doc(hidden)]
+pub type EventStream = futures::stream::BoxStream<'static, Result<proto::Event, tonic::Status>>;
+
+/// For the fuzzer and the simulation: serves the calls without a listener, until the second value is dropped.
 #[doc(hidden)]
 pub async fn start_service(
     client: Client,
     follower: Follower,
-) -> (impl proto::signer_server::Signer, impl Send + Sync) {
+) -> (
+    impl Signer<FollowEventsStream = EventStream>,
+    impl Send + Sync,
+) {
     let (service, events) = Service::new(client, follower);
     let resolver = service.start(events).await;
     (service, resolver)

@@ -131,7 +131,12 @@ impl NodeHandle {
     /// Adds the transactions of each block to the history. It fails if the stored one is unreadable.
     pub async fn record_block_history(&self) -> std::io::Result<()> {
         self.wait_until_rebuilt().await;
-        scan_blocks(self.node.clone()).await
+        tokio::select! {
+            biased;
+            // A fenced node lacks its successor's channels, and would take a funding for a withdrawal.
+            () = self.node.client.wait_until_fenced() => std::future::pending().await,
+            result = scan_blocks(self.node.clone()) => result,
+        }
     }
 
     /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.

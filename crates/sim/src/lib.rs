@@ -14,6 +14,7 @@ mod network;
 mod plan;
 mod process;
 mod reference;
+mod router;
 mod rpc;
 mod scenario;
 mod simulation;

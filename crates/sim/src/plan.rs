@@ -11,7 +11,7 @@ use crate::scenario::{Scenario, draw_scenarios};
 
 /// The daily spending limit of an honest node.
 pub(super) const DAILY_LIMIT_SAT: u64 = 700_000;
-const GATEWAY_PROBABILITY: f64 = 0.0;
+const GATEWAY_PROBABILITY: f64 = 0.35;
 
 /// K, N and the witness count. The default deployment is drawn most often.
 const SHAPES: [(u8, u8, u8); 10] = [

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::simulation::Simulation;
-use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::ledger::{Behavior, Ledger};
 
 const RPC_DELAY: Duration = Duration::from_millis(1);
 const SLOW_CALL_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,6 +28,8 @@ pub(super) enum LedgerHost {
     Voter(VoterIndex),
     Node(usize),
     Watchtower(usize),
+    /// That of a workload's peers, which has the default configuration.
+    Peers,
 }
 
 /// What is wrong with one bitcoind. An empty `method` selects every call.
@@ -62,7 +64,8 @@ struct LedgerLink {
 impl Simulation {
     /// Returns a client that loses no call, for the peers.
     pub fn connect_ledger_reliably(&self) -> RpcClient {
-        self.connect_with_loss(None, &self.stopped, Arc::default())
+        let host = self.plan.is_workload.then_some(LedgerHost::Peers);
+        self.connect_with_loss(host, &self.stopped, Arc::default())
     }
 
     /// Starts the ledger view of a process on `host`. Its calls never end once `process` is cancelled.
@@ -105,6 +108,16 @@ impl LedgerLink {
     }
 
     async fn serve_request(&self, request: &[u8]) -> Result<Vec<u8>, RpcError> {
+        if self.host == Some(LedgerHost::Peers) {
+            let behavior = Behavior::clone(&self.ledger.get_behavior());
+            self.ledger.set_behavior(Behavior {
+                mining_sat_per_vb: behavior.mining_sat_per_vb,
+                ..Behavior::default()
+            });
+            let response = self.ledger.handle_request(request);
+            self.ledger.set_behavior(behavior);
+            return Ok(response.expect("RpcClient sends valid JSON"));
+        }
         let fault = (self.host).and_then(|host| self.faults.lock().get(&host).cloned());
         let is_selected = |method: &str| {
             method.is_empty() || String::from_utf8_lossy(request).contains(&format!("\"{method}\""))

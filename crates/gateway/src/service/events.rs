@@ -4,7 +4,7 @@
 //! the voters, so a cursor of another process resumes at the log's start.
 
 use bitcoin::hashes::Hash;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, StreamExt};
 use lnquorum_client::Client;
 use lnquorum_onchain::{CloseReason, ClosingType, OnChainEvent, SpendType};
 use lnquorum_protocol::Evidence;
@@ -13,11 +13,10 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::Service;
+use crate::EventStream;
 use crate::error::{CallError, CallResult};
 use crate::format::{format_backing, format_outpoint};
 use crate::proto::{self, channel_closing::Reason, event::Kind, output_spent::Type};
-
-pub(super) type EventStream = BoxStream<'static, Result<proto::Event, Status>>;
 
 /// The events of this process: a few for each closed channel, and for each of its outputs.
 #[derive(Clone)]

@@ -33,10 +33,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status};
 
-use self::events::{EventLog, EventStream};
+use self::events::EventLog;
 use self::opening::Reservation;
 pub(crate) use self::replay::list_local_updates;
 use self::slot::SlotMemory;
+use crate::EventStream;
 use crate::error::{CallError, CallResult};
 use crate::proto::{self, signer_server::Signer};
 

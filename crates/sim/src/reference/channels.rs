@@ -2,11 +2,12 @@
 
 use bitcoin::OutPoint;
 
-use super::{Answer, Chain, ChannelKey, Direction, Model, Purpose, Subject, format_key};
+use super::{Answer, Chain, ChannelKey, Direction, Model, Subject, format_key};
 use crate::{Property, Violation};
 
 /// The node closes 17 blocks before an incoming HTLC expires, and fails it a few blocks earlier.
 const INCOMING_DEADLINE_BLOCKS: u32 = 22;
+const MIN_PAYMENT_EXPIRY_BLOCKS: u32 = 40;
 
 pub(super) struct Channel {
     pub funding_outpoint: OutPoint,
@@ -76,13 +77,26 @@ impl Model {
                 _ => {}
             }
             // A watchtower takes a route that the node has not cancelled for an offered HTLC.
-            if let Some(&Purpose::Forward {
-                outgoing, expiry, ..
-            }) = self.purposes.get(&htlc.terms.hash)
-                && height >= expiry
-                && was_unreachable(&outgoing, expiry)
+            if let Some(forward) = self.find_forward(htlc.terms.hash, htlc.terms.amount_msat)
+                && height >= forward.expiry
+                && was_unreachable(&forward.outgoing, forward.expiry)
             {
-                due.push(outgoing);
+                due.push(forward.outgoing);
+            }
+        }
+        // So it does for a part of a payment.
+        for call in self
+            .calls
+            .iter()
+            .filter(|call| call.answer == Answer::Unknown)
+        {
+            let expiry = call.height + MIN_PAYMENT_EXPIRY_BLOCKS;
+            if matches!(call.subject, Subject::Payment(_)) && height >= expiry {
+                due.extend(
+                    self.channels
+                        .keys()
+                        .filter(|key| was_unreachable(key, expiry + INCOMING_DEADLINE_BLOCKS)),
+                );
             }
         }
         due.into_iter().for_each(|key| self.allow_close(key));
@@ -101,6 +115,9 @@ impl Model {
 
     /// Returns a close or an opening that was answered as done, and that `chain` lacks.
     pub fn find_unconfirmed_call(&self, chain: &Chain) -> Option<String> {
+        let has_cancelled_channel = (self.channels.iter()).any(|(key, channel)| {
+            self.may_close(*key) && chain.get_output(channel.funding_outpoint).is_none()
+        });
         let done = self.calls.iter().filter(|call| call.answer == Answer::Done);
         done.into_iter().find_map(|call| match call.subject {
             Subject::Close(key) => {
@@ -114,8 +131,9 @@ impl Model {
                     },
                 )
             }
+            // A force close cancels an unconfirmed funding.
             Subject::Opening { funding_sat } => {
-                (count_outputs(chain, funding_sat) == 0).then(|| {
+                (count_outputs(chain, funding_sat) == 0 && !has_cancelled_channel).then(|| {
                     format!("the opening of {funding_sat} sat was done, and does not confirm")
                 })
             }

@@ -42,7 +42,7 @@ pub(super) struct Htlc {
 pub(super) enum Outcome {
     Paid,
     Unpaid,
-    /// A revoked commitment with it has confirmed, so the penalty decides.
+    /// The peer has broadcast a revoked commitment, so the penalty decides.
     Breached,
 }
 
@@ -141,8 +141,11 @@ impl Model {
             // Any other output is a balance that has the same value.
             _ => htlc.fulfilled_at.is_some() && !htlc.is_failed,
         };
+        let is_punished =
+            self.channels[&htlc.channel].is_breached && htlc.direction == Direction::Incoming;
         match is_paid {
             true => Outcome::Paid,
+            false if is_punished => Outcome::Breached,
             false => Outcome::Unpaid,
         }
     }

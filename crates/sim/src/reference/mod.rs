@@ -17,7 +17,7 @@ use self::channels::Channel;
 pub(crate) use self::history::{Entry, EntrySubject, ExpectedBalances};
 use self::htlcs::Htlc;
 pub(crate) use self::htlcs::{Direction, HtlcTerms};
-pub(crate) use self::payments::Purpose;
+pub(crate) use self::payments::{ForwardTerms, Purpose};
 use crate::{Property, Violation};
 
 pub(crate) type ChannelKey = [u8; 32];
@@ -67,6 +67,8 @@ struct Call {
     subject: Subject,
     started_at: u64,
     ended_at: u64,
+    /// The ledger's height at its start.
+    height: u32,
     answer: Answer,
 }
 
@@ -80,6 +82,8 @@ pub(crate) struct Model {
     pushes_sat: BTreeMap<u64, i64>,
     htlcs: Vec<Htlc>,
     purposes: BTreeMap<PaymentHash, Purpose>,
+    /// Several can have one hash.
+    forwards: Vec<ForwardTerms>,
     /// The hashes that the node must not offer, with the reason.
     forbidden_offers: BTreeMap<PaymentHash, &'static str>,
     is_suspended: bool,
@@ -89,12 +93,13 @@ pub(crate) struct Model {
 
 impl Model {
     /// Returns the index that [`Self::end_call`] takes.
-    pub fn start_call(&mut self, subject: Subject) -> usize {
+    pub fn start_call(&mut self, subject: Subject, height: u32) -> usize {
         let started_at = self.advance_clock();
         self.calls.push(Call {
             subject,
             started_at,
             ended_at: u64::MAX,
+            height,
             answer: Answer::Unknown,
         });
         self.calls.len() - 1

@@ -13,29 +13,37 @@ use crate::{Property, Violation};
 /// What the HTLCs of one hash are for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Purpose {
-    /// The fields describe the outgoing HTLC.
-    Forward {
-        outgoing: ChannelKey,
-        amount_msat: u64,
-        expiry: u32,
-    },
-    Invoice {
-        amount_msat: u64,
-    },
-    Payment {
-        amount_msat: u64,
-        is_approved: bool,
-    },
+    Forward,
+    Invoice { amount_msat: u64 },
+    Payment { amount_msat: u64, is_approved: bool },
+}
+
+/// The outgoing HTLC that an incoming one with the same hash and amount asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ForwardTerms {
+    pub hash: PaymentHash,
+    pub outgoing: ChannelKey,
+    pub amount_msat: u64,
+    pub expiry: u32,
 }
 
 const SUSPENSION_REASON: &str = "began after a suspension was done";
 
 impl Model {
     pub fn add_purpose(&mut self, hash: PaymentHash, purpose: Purpose) {
-        self.purposes.insert(hash, purpose);
-        if self.is_suspended {
+        if self.purposes.insert(hash, purpose).is_none() && self.is_suspended {
             self.forbid_offer(hash, SUSPENSION_REASON);
         }
+    }
+
+    pub fn add_forward(&mut self, terms: ForwardTerms) {
+        self.add_purpose(terms.hash, Purpose::Forward);
+        self.forwards.push(terms);
+    }
+
+    pub fn find_forward(&self, hash: PaymentHash, amount_msat: u64) -> Option<ForwardTerms> {
+        (self.forwards.iter().copied())
+            .find(|forward| (forward.hash, forward.amount_msat) == (hash, amount_msat))
     }
 
     pub fn get_purpose(&self, hash: PaymentHash) -> Option<Purpose> {
@@ -64,11 +72,10 @@ impl Model {
             return Err(Property::Answer.build_violation(detail));
         }
         let is_requested = match self.purposes.get(&terms.hash) {
-            Some(&Purpose::Forward {
-                outgoing,
-                amount_msat,
-                expiry,
-            }) => (outgoing, amount_msat, expiry) == (channel, terms.amount_msat, terms.expiry),
+            Some(Purpose::Forward) => (self.find_forward(terms.hash, terms.amount_msat))
+                .is_some_and(|forward| {
+                    (forward.outgoing, forward.expiry) == (channel, terms.expiry)
+                }),
             Some(&Purpose::Payment { amount_msat, .. }) => terms.amount_msat <= amount_msat,
             Some(Purpose::Invoice { .. }) => false,
             // Only a padding HTLC has no purpose.
@@ -85,12 +92,11 @@ impl Model {
         chain: &Chain,
         daily_limit_sat: u64,
     ) -> Result<(), Violation> {
+        (self.forwards.iter()).try_for_each(|forward| self.check_forward(chain, forward))?;
         let mut unapproved_msat = 0;
         for (&hash, purpose) in &self.purposes {
             match *purpose {
-                Purpose::Forward { amount_msat, .. } => {
-                    self.check_forward(chain, hash, amount_msat)?
-                }
+                Purpose::Forward => {}
                 Purpose::Invoice { amount_msat } => self.check_invoice(chain, hash, amount_msat)?,
                 Purpose::Payment {
                     amount_msat,
@@ -110,14 +116,15 @@ impl Model {
     }
 
     /// We pay a forward once, and only if we get the incoming HTLC.
-    fn check_forward(
-        &self,
-        chain: &Chain,
-        hash: PaymentHash,
-        amount_msat: u64,
-    ) -> Result<(), Violation> {
-        let [incoming, outgoing] = [Direction::Incoming, Direction::Outgoing]
-            .map(|direction| self.list_htlcs(hash, direction));
+    fn check_forward(&self, chain: &Chain, forward: &ForwardTerms) -> Result<(), Violation> {
+        let ForwardTerms {
+            hash, amount_msat, ..
+        } = *forward;
+        let [incoming, outgoing] = [Direction::Incoming, Direction::Outgoing].map(|direction| {
+            let mut htlcs = self.list_htlcs(hash, direction);
+            htlcs.retain(|htlc| htlc.terms.amount_msat == amount_msat);
+            htlcs
+        });
         let paid_msat = self.sum_amounts_msat(chain, &outgoing, &[Outcome::Paid]);
         let received_msat =
             self.sum_amounts_msat(chain, &incoming, &[Outcome::Paid, Outcome::Breached]);

@@ -20,6 +20,14 @@ fn get_funding_outpoint(index: usize) -> OutPoint {
 /// Returns a model with one HTLC of `PART_MSAT` on each channel.
 fn build_model(purpose: Purpose, directions: [Direction; 2]) -> Model {
     let mut model = Model::default();
+    if matches!(purpose, Purpose::Forward) {
+        model.add_forward(ForwardTerms {
+            hash: get_hash(),
+            outgoing: CHANNELS[1],
+            amount_msat: PART_MSAT,
+            expiry: 500,
+        });
+    }
     model.add_purpose(get_hash(), purpose);
     for (index, direction) in directions.into_iter().enumerate() {
         let terms = HtlcTerms {
@@ -73,12 +81,7 @@ fn invoice_needs_all_parts_once_one_is_fulfilled() {
 
 #[test]
 fn paid_forward_needs_its_incoming_htlc() {
-    let purpose = Purpose::Forward {
-        outgoing: CHANNELS[1],
-        amount_msat: PART_MSAT,
-        expiry: 500,
-    };
-    let mut model = build_model(purpose, [Direction::Incoming, Direction::Outgoing]);
+    let mut model = build_model(Purpose::Forward, [Direction::Incoming, Direction::Outgoing]);
     (model.remove_htlc(CHANNELS[0], Direction::Incoming, 0, true)).unwrap();
     assert_eq!(find_broken_property(&model, &build_chain([0; 32])), None);
     assert_eq!(
@@ -94,7 +97,7 @@ fn failed_payment_pays_nothing() {
         is_approved: true,
     };
     let mut model = build_model(purpose, [Direction::Outgoing; 2]);
-    let call = model.start_call(Subject::Payment(get_hash()));
+    let call = model.start_call(Subject::Payment(get_hash()), 0);
     assert_eq!(find_broken_property(&model, &build_chain(PREIMAGE)), None);
     model.end_call(call, Answer::Failed("3 parts were failed".into()));
     assert_eq!(find_broken_property(&model, &build_chain([0; 32])), None);
@@ -110,7 +113,7 @@ fn close_needs_a_request_or_a_deadline() {
         Purpose::Invoice { amount_msat: 1 },
         [Direction::Incoming; 2],
     );
-    let call = model.start_call(Subject::Close(CHANNELS[0]));
+    let call = model.start_call(Subject::Close(CHANNELS[0]), 0);
     assert!(model.may_close(CHANNELS[0]));
     model.end_call(call, Answer::Failed("refused".into()));
     model.record_block(490, &[CHANNELS[1]]);

@@ -11,6 +11,7 @@ use futures::stream::BoxStream;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
 use lnquorum_crypto::{IdentityKey, Point, VoterSet};
+use lnquorum_ledger::Follower;
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_node::{
     Accounting, FeePolicies, Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore,
@@ -25,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::peers::PEER_COUNT;
 use crate::Violation;
 use crate::process::Process;
+use crate::router::Router;
 use crate::rpc::LedgerHost;
 use crate::simulation::Simulation;
 
@@ -37,14 +39,16 @@ const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Nodes {
     simulation: Rc<Simulation>,
+    /// The user of the gateway, if the hosts run that instead of the node.
+    router: Option<Rc<Router>>,
     hosts: [RefCell<Host>; HOST_COUNT],
     /// The host that each peer dials, and a token that resets its connections.
     routes: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
     watchtowers: [RefCell<Option<Process<()>>>; WATCHTOWER_COUNT],
     /// The node's key at the voters, which an amendment can replace.
     identity: RefCell<IdentityKey>,
-    /// The highest tip at which a node has started.
-    start_height: Cell<u32>,
+    /// A height at or above the tip at which each history began. `None` while one may be beginning.
+    history_height: Cell<Option<u32>>,
     /// The last step of each slot that a node was seen to take as done.
     done_sequences: RefCell<BTreeMap<Slot, u64>>,
 }
@@ -56,7 +60,10 @@ struct Host {
     log_backup: MemoryLog,
     /// The invoices, their receipts and the payments.
     payment_store: Arc<PaymentStore>,
-    process: Option<Process<NodeHandle>>,
+    /// Whether a node has listed the history that this disk has.
+    has_history: bool,
+    /// It has no handle if it is a gateway.
+    process: Option<Process<Option<NodeHandle>>>,
 }
 
 /// A log whose commit takes time, and takes effect at its start or at its end.
@@ -69,11 +76,13 @@ impl Nodes {
     pub async fn start(simulation: &Rc<Simulation>) -> Result<Rc<Self>, Violation> {
         let nodes = Rc::new(Self {
             simulation: simulation.clone(),
+            router: (simulation.plan.has_gateway)
+                .then(|| Router::start(simulation, NodeKey::derive(&simulation.keys.node))),
             hosts: Default::default(),
             routes: RefCell::default(),
             watchtowers: Default::default(),
             identity: RefCell::new(simulation.keys.node.clone()),
-            start_height: Cell::default(),
+            history_height: Cell::default(),
             done_sequences: RefCell::default(),
         });
         nodes.start_node(0).await?;
@@ -98,6 +107,19 @@ impl Nodes {
         (host.process.as_ref()).is_some_and(|process| process.client.is_fenced())
     }
 
+    /// Of two processes that start together, the first can fence the second. The operator then restarts that.
+    pub async fn restart_fenced_node(&self) -> Result<(), Violation> {
+        match self.is_fenced(self.get_host(0)) {
+            true => self.start_node(self.get_host(0)).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the user of the gateway, if the run has one.
+    pub fn get_router(&self) -> Option<Rc<Router>> {
+        self.router.clone()
+    }
+
     /// Starts the node on `host`, unless it runs. A fenced node is restarted, to take back.
     pub async fn start_node(&self, host: usize) -> Result<(), Violation> {
         if self.is_fenced(host) {
@@ -113,12 +135,36 @@ impl Nodes {
         });
         let follower = simulation.start_follower(Some(LedgerHost::Node(host)), &token);
         let identity = self.identity.borrow().clone();
-        self.start_height.set(simulation.ledger.get_height());
+        if !self.hosts[host].borrow().has_history && self.router.is_none() {
+            self.history_height.set(None);
+        }
         let ledger = Arc::new(follower.clone());
         let client = (simulation.start_client(&identity, Some(log), ledger, &token)).await?;
+        let handle = match &self.router {
+            Some(router) => {
+                router.start_gateway(client.clone(), follower, &token);
+                None
+            }
+            None => Some(self.start_node_tasks(host, client.clone(), follower, &token)),
+        };
+        self.hosts[host].borrow_mut().process = Some(Process {
+            handle,
+            client,
+            token,
+        });
+        Ok(())
+    }
+
+    fn start_node_tasks(
+        &self,
+        host: usize,
+        client: Client,
+        follower: Follower,
+        token: &CancellationToken,
+    ) -> NodeHandle {
         let store = self.hosts[host].borrow().payment_store.clone();
         let handle = NodeHandle::start(NodeParts {
-            client: client.clone(),
+            client,
             follower,
             limits: NodeLimits::default(),
             invoices: Invoices::load(store.clone()).expect("the node wrote this store"),
@@ -127,18 +173,18 @@ impl Nodes {
             payment_history: PaymentHistory::load(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),
         });
-        if simulation.plan.is_workload {
+        if self.simulation.plan.is_workload {
             let handle = handle.clone();
-            simulation.spawn(&token, async move {
+            self.simulation.spawn(token, async move {
                 (handle.record_block_history().await).expect("the node wrote this store");
             });
         }
-        self.hosts[host].borrow_mut().process = Some(Process {
-            handle,
-            client,
-            token,
-        });
-        Ok(())
+        handle
+    }
+
+    /// Selects whether the gateway's user cancels and replays calls.
+    pub fn set_call_faults(&self, is_enabled: bool) {
+        (self.router.iter()).for_each(|router| router.disturbs_calls.set(is_enabled));
     }
 
     /// Crashes the node on `host`. Its log may then be replaced by an old or an empty one.
@@ -170,9 +216,20 @@ impl Nodes {
         self.start_node(self.get_host(0)).await
     }
 
-    /// Returns a height at or above the tip at which the history of each host began.
-    pub fn get_history_height(&self) -> u32 {
-        self.start_height.get()
+    pub fn get_history_height(&self) -> Option<u32> {
+        self.history_height.get()
+    }
+
+    /// Records that the node has had time to read a working bitcoind. Returns [`Self::get_history_height`].
+    pub fn record_synchronization(&self) -> u32 {
+        let height = (self.history_height.get()).unwrap_or(self.simulation.ledger.get_height());
+        self.history_height.set(Some(height));
+        height
+    }
+
+    /// Records that the node has listed its history, which is then durable.
+    pub fn record_history_listing(&self) {
+        self.hosts[self.get_host(0)].borrow_mut().has_history = true;
     }
 
     pub fn crash_all_nodes(&self) {
@@ -248,12 +305,15 @@ impl Nodes {
         let process = host.process.as_ref()?;
         let [(peer_end, peer_side), (node_end, node_side)] =
             [(); 2].map(|()| tokio::io::duplex(SOCKET_BUFFER_BYTES));
-        let (simulation, handle) = (self.simulation.clone(), process.handle.clone());
-        (self.simulation).spawn(
-            &process.token,
-            async move { handle.serve_peer(node_end).await },
-        );
-        self.simulation.spawn(&process.token, async move {
+        let (simulation, mut token) = (self.simulation.clone(), &process.token);
+        if let Some(handle) = process.handle.clone() {
+            simulation.spawn(token, async move { handle.serve_peer(node_end).await });
+        } else if let Some(router) = self.router.clone() {
+            // The router's connections outlast its gateway.
+            token = &self.simulation.stopped;
+            simulation.spawn(token, router.serve_peer(node_end));
+        }
+        self.simulation.spawn(token, async move {
             let [(from_peer, to_peer), (from_node, to_node)] =
                 [peer_side, node_side].map(tokio::io::split);
             tokio::select! {
@@ -282,11 +342,21 @@ impl Nodes {
         peer_index: u32,
         request: Request,
     ) -> Option<Result<serde_json::Value, ControlError>> {
+        if let Some(router) = self.router.clone() {
+            let task = tokio::task::spawn_local(router.handle_request(request));
+            return Some(
+                (timeout(CONTROL_TIMEOUT, task).await.ok()?).expect("the router does not panic"),
+            );
+        }
+        // A command first asks for the node's state, and reports a fenced node like a stopped one.
+        if self.is_fenced(self.get_host(peer_index)) {
+            return None;
+        }
         let (handle, token) = (self.hosts[self.get_host(peer_index)]
             .borrow()
             .process
             .as_ref())
-        .map(|process| (process.handle.clone(), process.token.clone()))?;
+        .and_then(|process| Some((process.handle.clone()?, process.token.clone())))?;
         // As on the control socket, a request runs to its end even if the operator leaves.
         let task = tokio::spawn(
             token.run_until_cancelled_owned(async move { handle.handle_request(request).await }),

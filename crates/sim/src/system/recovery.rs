@@ -26,6 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The operator's side of a recovery.
 pub(super) struct RecoveryRun {
+    pub drains_early: bool,
     devices: DeviceSet,
     key: IdentityKey,
     plan: Option<Approval>,
@@ -73,6 +74,7 @@ impl System {
         })
         .await?;
         Ok(RecoveryRun {
+            drains_early: false,
             devices,
             key,
             plan: None,
@@ -151,7 +153,7 @@ impl System {
         let options = SweepOptions {
             slot_count: None,
             plan: run.plan.clone(),
-            drains_early: false,
+            drains_early: run.drains_early,
         };
         self.simulation.spawn(&process.token, async move {
             let report = |progress: &_| tracing::debug!("{progress}");

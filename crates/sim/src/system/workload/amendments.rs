@@ -1,11 +1,12 @@
 //! Amendments and rotations.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::IdentityKey;
+use lnquorum_node::control::Request;
 use lnquorum_protocol::{Act, Settings};
 use tokio::time::timeout;
 
@@ -19,6 +20,8 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Amendments {
     /// The settings of the last amendment that is done.
     pub settings: RefCell<Settings>,
+    /// The number of slots that have had the allowance table. Each has its own daily limit.
+    pub table_count: Cell<u64>,
     /// Held from the proposal of an amendment until it is done. Consoles approve no second one meanwhile.
     pub lock: tokio::sync::Mutex<()>,
 }
@@ -27,6 +30,7 @@ impl Amendments {
     pub fn new(simulation: &Simulation) -> Self {
         Self {
             settings: RefCell::new(simulation.keys.cluster.manifest().settings.clone()),
+            table_count: Cell::new(1),
             lock: tokio::sync::Mutex::default(),
         }
     }
@@ -40,19 +44,31 @@ impl Workload {
         };
         let mut settings = self.amendments.settings.borrow().clone();
         let (limits, mut node_key) = (&mut settings.limits, None);
-        match simulation.draw_range(0..7) {
+        match simulation.draw_range(0..8) {
             _ if settings.suspended => settings.suspended = false,
             0 | 1 => settings.suspended = true,
             2 => limits.daily_spending_limit_sat = simulation.draw_range(0..=DAILY_LIMIT_SAT),
             3 => limits.fee_reserve_sat = simulation.draw_range(8_000_000..=10_000_000),
             4 => limits.min_expiry_gap_blocks = simulation.draw_range(34..=48),
             5 => limits.max_dust_exposure_sat = simulation.draw_range(5_000..=25_000),
+            6 => {
+                if let Some(slot) = self.query_node(Request::ReserveSlot).await {
+                    limits.allowance_slot = slot;
+                    self.amendments.table_count.update(|count| count + 1);
+                }
+            }
             _ => {
                 let key = node_key.insert(IdentityKey::generate(&mut *simulation.get_rng()));
                 settings.node_key = key.public_identity();
             }
         }
+        let is_table_moved = settings.limits.allowance_slot
+            != self.amendments.settings.borrow().limits.allowance_slot;
         self.submit_amendment(settings).await?;
+        if is_table_moved {
+            let _guard = self.process_lock.lock().await;
+            self.restart_node().await?;
+        }
         if let Some(node_key) = node_key {
             simulation.count_event("workload/replacements of the node's key");
             let _guard = self.process_lock.lock().await;
@@ -63,7 +79,10 @@ impl Workload {
 
     /// Repeats `approval submit` until the next version, with the content of `settings`, is done.
     pub async fn submit_amendment(&self, mut settings: Settings) -> Result<(), Violation> {
-        let (simulation, expires_at_s) = (&self.simulation, self.compute_expiry_s());
+        let (simulation, expires_at_s) = (
+            &self.simulation,
+            self.simulation.get_time_s() + super::APPROVAL_LIFETIME_S,
+        );
         settings.version += 1;
         tracing::debug!("amendment: {settings:?}");
         (simulation.checker.borrow_mut().settings_versions).push(settings.clone());

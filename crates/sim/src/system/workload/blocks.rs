@@ -85,9 +85,8 @@ impl Workload {
 
     /// The history does not undo a reorganization of the tip at which it began.
     pub fn may_reorganize(&self) -> bool {
-        let first_height =
-            (self.first_reversible_height.get()).max(self.system.nodes.get_history_height());
-        self.simulation.ledger.get_height() >= first_height + 2
+        let (nodes, height) = (&self.system.nodes, self.simulation.ledger.get_height());
+        (nodes.get_history_height()).is_some_and(|history_height| height >= history_height + 2)
     }
 
     pub fn reconnect_peers(&self) {
@@ -101,8 +100,12 @@ impl Workload {
         for channel_id in self.list_confirmed_channels().into_keys() {
             self.move_peer_on_ledger(channel_id, outage).await;
         }
+        self.system.nodes.restart_fenced_node().await?;
         sleep(BLOCK_INTERVAL).await;
         self.check_closes()?;
+        if !outage.lacks_node {
+            self.system.nodes.record_synchronization();
+        }
         self.mine_block_now(&self.list_unreachable_channels(outage));
         Ok(())
     }

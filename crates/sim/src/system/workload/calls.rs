@@ -45,8 +45,21 @@ impl Workload {
     pub async fn repeat_earlier_request(self: &Rc<Self>) -> Result<(), Violation> {
         let command = self.simulation.draw_item(&self.requests.borrow());
         match command {
-            Some(command) => self.run_command(&command).await.map(drop),
+            Some(mut command) => {
+                if self.simulation.draw_bool(0.4) {
+                    self.renew_approval(&mut command);
+                }
+                self.run_command(&command).await.map(drop)
+            }
             None => Ok(()),
+        }
+    }
+
+    /// Has the same act approved with a later expiry.
+    pub fn renew_approval(&self, command: &mut Command) {
+        if let Some((_, expires_at_s)) = &mut command.act {
+            *expires_at_s =
+                (*expires_at_s + 1).max(self.simulation.get_time_s() + super::APPROVAL_LIFETIME_S);
         }
     }
 
@@ -63,7 +76,9 @@ impl Workload {
                 _ => {}
             }
         }
-        let call = self.get_model().start_call(command.subject.clone());
+        let call = self
+            .get_model()
+            .start_call(command.subject.clone(), self.simulation.ledger.get_height());
         tracing::debug!("{} starts", command.subject);
         let result = self.call_with_faults(request).await;
         tracing::debug!("{} is answered with {result:?}", command.subject);

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{OpenRequest, Request};
 use lnquorum_protocol::Act;
-use lnquorum_testkit::peers::{self, ChannelAction, CommitmentChoice};
+use lnquorum_testkit::peers::{self, ChannelAction, CommitmentChoice, Misbehavior};
 
 use super::Workload;
 use super::calls::Command;
@@ -21,7 +21,7 @@ const PUSH_RANGE_SAT: RangeInclusive<u64> = 1_000_000..=1_150_000;
 
 impl Workload {
     /// Has the peers open two to four channels, with no fault.
-    pub async fn open_first_channels(&self) -> Result<(), Violation> {
+    pub async fn open_first_channels(self: &Rc<Self>) -> Result<(), Violation> {
         let (system, ledger) = (&self.system, &self.simulation.ledger);
         for index in 0..self.simulation.draw_range(2..=4) {
             let mut request_id = None;
@@ -42,9 +42,10 @@ impl Workload {
             }))
             .await?;
         }
+        system.nodes.record_synchronization();
         ledger.mine(6);
-        self.first_reversible_height.set(ledger.get_height());
-        self.wait_until_settled().await
+        self.wait_until_settled().await?;
+        self.check_reports().await
     }
 
     pub async fn open_peer_channel(&self) -> Result<(), Violation> {
@@ -77,7 +78,9 @@ impl Workload {
             let push_sat = self.draw_unique_sat(PUSH_RANGE_SAT);
             self.get_model().add_push(funding_sat, -(push_sat as i64));
             let amount_msat = push_sat * 1000;
-            act = Some((Act::Push { slot, amount_msat }, self.compute_expiry_s()));
+            // The devices sign an evicted funding again only until this expiry.
+            let expires_at_s = self.simulation.get_time_s() + super::APPROVAL_LIFETIME_S;
+            act = Some((Act::Push { slot, amount_msat }, expires_at_s));
         }
         let command = Command {
             subject: Subject::Opening { funding_sat },
@@ -92,7 +95,7 @@ impl Workload {
     }
 
     pub async fn request_close(self: &Rc<Self>) -> Result<(), Violation> {
-        let channel_ids = Vec::from_iter(self.list_confirmed_channels().into_keys());
+        let channel_ids = Vec::from_iter(self.list_funded_channels().into_keys());
         match self.simulation.draw_item(&channel_ids) {
             Some(channel_id) => {
                 self.issue_command(build_close(channel_id, self.simulation.draw_bool(0.5)))
@@ -121,6 +124,23 @@ impl Workload {
             ChannelAction::Broadcast(CommitmentChoice::RandomRevoked),
         ]);
         self.system.peers.send_action(channel_id, action);
+    }
+
+    /// Has a peer break the protocol in its next message of some type.
+    pub async fn misbehave_as_peer(&self) -> Result<(), Violation> {
+        let Some(channel_id) = self.draw_channel(|_| true) else {
+            return Ok(());
+        };
+        let misbehavior = self.simulation.choose(&[
+            Misbehavior::WrongSecret,
+            Misbehavior::WrongSignature,
+            Misbehavior::WithholdRevocation,
+            Misbehavior::WithholdRevocation,
+        ]);
+        (self.system.peers).send_action(channel_id, ChannelAction::Misbehave(misbehavior));
+        self.send_forward().await?;
+        self.get_model().allow_close(channel_id.0);
+        Ok(())
     }
 
     pub async fn update_peer_feerate(&self) -> Result<(), Violation> {

@@ -12,6 +12,7 @@ use lnquorum_node::control::{
     PaymentReceipt, Request,
 };
 use lnquorum_protocol::spend::Account;
+use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelSnapshot, HtlcChange, Resolution};
 use serde_json::Value;
 
@@ -62,6 +63,11 @@ impl Workload {
 
     /// Requires that every call finishes, that the node forwards again, and that its reports are right.
     pub async fn check_quiescent_state(self: &Rc<Self>) -> Result<(), Violation> {
+        self.simulation.ledger.set_behavior(Behavior {
+            lacks_estimate: false,
+            transaction_index: Default::default(),
+            ..Behavior::clone(&self.simulation.ledger.get_behavior())
+        });
         self.wait_until_settled().await?;
         self.simulation.set_feerate(1);
         self.finish_withdrawals().await?;
@@ -81,6 +87,8 @@ impl Workload {
     pub async fn wait_until_settled(&self) -> Result<(), Violation> {
         (self.system.wait_until(async || {
             self.simulation.record_result(self.check_closes());
+            self.simulation
+                .record_result(self.system.nodes.restart_fenced_node().await);
             let snapshots = self.take_open_snapshots().await;
             snapshots.iter().find_map(|(id, snapshot)| {
                 if !snapshot.is_usable || !snapshot.is_idle {
@@ -120,8 +128,11 @@ impl Workload {
         let model = self.get_model();
         match (htlc.offerer, model.get_purpose(htlc.payment_hash)) {
             (Side::Remote, _) => self.held_payments.borrow().contains_key(&htlc.payment_hash),
-            (_, Some(Purpose::Forward { outgoing, .. })) => {
-                model.may_close(outgoing) || list_siblings(Side::Remote).next().is_some()
+            (_, Some(Purpose::Forward)) => {
+                let forward = model.find_forward(htlc.payment_hash, htlc.amount_msat);
+                forward.is_some_and(|forward| model.may_close(forward.outgoing))
+                    || list_siblings(Side::Remote)
+                        .any(|offer| offer.amount_msat == htlc.amount_msat)
             }
             (_, Some(Purpose::Invoice { amount_msat })) => {
                 list_siblings(Side::Local)
@@ -166,12 +177,16 @@ impl Workload {
 
     /// Compares the node's history and its list of channels with the ledger and the peers.
     pub async fn check_reports(self: &Rc<Self>) -> Result<(), Violation> {
-        if self.simulation.plan.has_gateway {
-            return Ok(());
+        if let Some(router) = self.system.nodes.get_router() {
+            let result = self
+                .system
+                .wait_until(async || router.find_report_error(&self.read_chain()).await)
+                .await;
+            return result.map_err(|violation| Property::Answer.build_violation(violation.detail));
         }
         // A new history begins at the tip, and lists a later transaction only at depth.
         let ledger = &self.simulation.ledger;
-        while ledger.get_height() < self.system.nodes.get_history_height() + 2 {
+        while ledger.get_height() < self.system.nodes.record_synchronization() + 2 {
             self.mine_block(&Outage::default()).await?;
         }
         self.wait_until_settled().await?;
@@ -194,6 +209,14 @@ impl Workload {
         else {
             return Some("the node does not list its history".into());
         };
+        if !page
+            .entries
+            .iter()
+            .any(|entry| entry.account == AccountKind::Wallet)
+        {
+            return Some("the history has not begun".into());
+        }
+        self.system.nodes.record_history_listing();
         let cluster = &self.simulation.keys.cluster;
         let reserve_accounts = Account::ALL
             .into_iter()

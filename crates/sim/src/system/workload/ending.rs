@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use bitcoin::OutPoint;
 use lnquorum_protocol::spend::Account;
+use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice};
 
 use super::Workload;
@@ -41,7 +42,8 @@ impl Workload {
         let mut recovery = None;
         if ending == Recovery {
             system.nodes.stop_watchtower();
-            recovery = Some(system.freeze_devices().await?);
+            let run = recovery.insert(system.freeze_devices().await?);
+            run.drains_early = simulation.draw_bool(0.3);
         }
         self.start_closes(ending);
         if let Some(run) = &mut recovery {
@@ -59,8 +61,10 @@ impl Workload {
             self.mine_until_resolved(&Outage::default(), None).await?;
             self.check_reports().await?;
         }
-        self.get_model()
-            .check_outcomes(&self.read_chain(), DAILY_LIMIT_SAT)?;
+        self.get_model().check_outcomes(
+            &self.read_chain(),
+            DAILY_LIMIT_SAT * self.amendments.table_count.get(),
+        )?;
         simulation.funds.log_confirmed_transactions();
         match self.find_unresolved_funds(recovery.as_ref()) {
             Some(detail) => Err(Property::Balance.build_violation(detail)),
@@ -115,7 +119,7 @@ impl Workload {
         recovery: Option<&RecoveryRun>,
     ) -> Result<(), Violation> {
         let ledger = &self.simulation.ledger;
-        self.simulation.set_feerate(1);
+        ledger.set_behavior(Behavior::default());
         for _ in 0..MAX_BATCH_COUNT {
             self.allow_all_closes();
             for (channel_id, channel) in self.list_confirmed_channels() {

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
 use lnquorum_testkit::peers::{ConnectionAction, DropPoint};
 
 use super::Workload;
@@ -151,6 +152,20 @@ impl Workload {
         simulation.bitcoind_faults.lock().insert(host, fault);
     }
 
+    /// Gives every bitcoind a limit that an operator can configure, or that a restart causes.
+    pub async fn reconfigure_bitcoinds(&self) -> Result<(), Violation> {
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+        let mut behavior = Behavior::clone(&ledger.get_behavior());
+        match simulation.draw_range(0..5) {
+            0 | 1 => behavior.transaction_index = TransactionIndex::Incomplete,
+            2 => behavior.spender_index = Some(TransactionIndex::Synced),
+            3 => behavior.lacks_estimate = true,
+            _ => behavior.is_initial_download = true,
+        }
+        ledger.set_behavior(behavior);
+        Ok(())
+    }
+
     /// Mines a block that the faults may hide. The deadlines leave room for a few.
     pub async fn mine_block_early(&self) -> Result<(), Violation> {
         if self.take_spare_block() {
@@ -200,7 +215,12 @@ impl Workload {
         // The last operation starts before the repair.
         simulation.sleep_between(1..=1).await;
         self.round.borrow().cancel();
+        self.system.nodes.set_call_faults(false);
         simulation.bitcoind_faults.lock().clear();
+        simulation.ledger.set_behavior(Behavior {
+            is_initial_download: false,
+            ..Behavior::clone(&simulation.ledger.get_behavior())
+        });
         if simulation.plan.mode == Mode::Chaos {
             simulation.set_lying(simulation.plan.has_spare_voters());
             (simulation.plan.list_voters()).for_each(|voter| simulation.repair_voter(voter));

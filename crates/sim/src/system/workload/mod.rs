@@ -55,6 +55,7 @@ struct Workload {
     used_values_sat: RefCell<BTreeSet<u64>>,
     /// By hash, the id of each payment that its recipient holds.
     held_payments: RefCell<BTreeMap<[u8; 32], u64>>,
+    forwarded_ids: RefCell<Vec<u64>>,
     /// The hashes and the amounts of the invoices.
     invoices: RefCell<Vec<([u8; 32], u64)>>,
     /// The requests that the operator can repeat in a later round.
@@ -62,8 +63,6 @@ struct Workload {
     offline_peers: RefCell<BTreeSet<u32>>,
     conducts: RefCell<BTreeMap<ChannelId, PeerConduct>>,
     amendments: Amendments,
-    /// The lowest height at which a reorganization may replace a block.
-    first_reversible_height: Cell<u32>,
 }
 
 pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
@@ -83,11 +82,11 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
         next_payment_id: Cell::default(),
         used_values_sat: RefCell::default(),
         held_payments: RefCell::default(),
+        forwarded_ids: RefCell::default(),
         invoices: RefCell::default(),
         requests: RefCell::default(),
         offline_peers: RefCell::default(),
         conducts: RefCell::default(),
-        first_reversible_height: Cell::default(),
     });
     workload.open_first_channels().await?;
     simulation.back_up_disks();
@@ -118,6 +117,7 @@ impl Workload {
         self.round.replace(simulation.stopped.child_token());
         self.spare_block_count.set(3);
         simulation.set_lying(true);
+        self.system.nodes.set_call_faults(true);
         let max_gap_ms = simulation.choose(&[30, 150, 600]);
         for _ in 0..simulation.draw_range(5..=25) {
             let operation = operations::draw_operation(simulation, operations);
@@ -161,8 +161,16 @@ impl Workload {
         (self.system.peers.seed.derive_node_id(peer_index)).to_compressed()
     }
 
-    fn compute_expiry_s(&self) -> u64 {
-        self.simulation.get_time_s() + APPROVAL_LIFETIME_S
+    /// Some approvals expire during their first call, or before a later round.
+    fn draw_expiry_s(&self) -> u64 {
+        let lifetimes_s = [
+            1,
+            20,
+            APPROVAL_LIFETIME_S,
+            APPROVAL_LIFETIME_S,
+            APPROVAL_LIFETIME_S,
+        ];
+        self.simulation.get_time_s() + self.simulation.choose(&lifetimes_s)
     }
 
     /// Approves `act` on the consoles of the current roster.

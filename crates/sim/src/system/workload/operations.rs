@@ -40,6 +40,7 @@ macro_rules! define_operations {
 
 define_operations! {
     send_forward: 12, Traffic;
+    repeat_forward: 3, Concurrent;
     send_invalid_forward: 2, Concurrent;
     send_small_forwards: 2, Concurrent;
     release_held_payment: 4, Concurrent;
@@ -53,6 +54,7 @@ define_operations! {
     open_peer_channel: 2, Concurrent;
     request_close: 4, Concurrent;
     close_as_peer: 3, Concurrent;
+    misbehave_as_peer: 1, Concurrent;
     withdraw_funds: 5, Concurrent;
     deposit_funds: 1, Concurrent;
     amend_settings: 4, Concurrent;
@@ -65,6 +67,7 @@ define_operations! {
     cut_voter_power: 1, Concurrent;
     disturb_connection: 4, Concurrent;
     disturb_bitcoind: 6, Concurrent;
+    reconfigure_bitcoinds: 2, Concurrent;
     mine_block_early: 4, Concurrent;
     reorganize_blocks: 2, Concurrent;
     evict_transaction: 3, Concurrent;

@@ -12,7 +12,7 @@ use lnquorum_testkit::peers::{ChannelAction, Forward, Instruction, Payment, Reso
 use super::Workload;
 use super::calls::Command;
 use crate::Violation;
-use crate::reference::{Purpose, Subject};
+use crate::reference::{ForwardTerms, Purpose, Subject};
 
 /// Each of these is worth its close and its claim at every feerate of a run.
 const HTLC_RANGE_SAT: RangeInclusive<u64> = 100_000..=300_000;
@@ -32,6 +32,20 @@ impl Workload {
         Ok(())
     }
 
+    /// Sends the hash of an earlier forward again, on any route.
+    pub async fn repeat_forward(&self) -> Result<(), Violation> {
+        use Resolution::*;
+        let resolution = self.simulation.choose(&[Fulfill, Fail, Hold]);
+        if let Some(payment_id) = self.simulation.draw_item(&self.forwarded_ids.borrow())
+            && let Some((incoming, payment)) =
+                self.build_forward(payment_id, HTLC_RANGE_SAT, resolution)
+        {
+            (self.held_payments.borrow_mut()).insert(self.compute_hash(payment_id), payment_id);
+            (self.system.peers).send_action(incoming, ChannelAction::AddHtlc(payment));
+        }
+        Ok(())
+    }
+
     pub async fn send_small_forwards(&self) -> Result<(), Violation> {
         let resolution = (self.simulation).choose(&[Resolution::Fulfill, Resolution::Hold]);
         for _ in 0..self.simulation.draw_range(1..=4) {
@@ -46,16 +60,19 @@ impl Workload {
         range_sat: RangeInclusive<u64>,
         resolution: Resolution,
     ) -> Option<u64> {
-        let (incoming, payment) = self.build_forward(range_sat, resolution)?;
-        let payment_id = payment.payment_id;
+        let payment_id = self.create_payment(resolution).0;
+        let (incoming, payment) = self.build_forward(payment_id, range_sat, resolution)?;
+        self.forwarded_ids.borrow_mut().push(payment_id);
         (self.system.peers).send_action(incoming, ChannelAction::AddHtlc(payment));
         Some(payment_id)
     }
 
     pub async fn send_invalid_forward(&self) -> Result<(), Violation> {
-        if let Some((incoming, mut payment)) =
-            self.build_forward(HTLC_RANGE_SAT, Resolution::Fulfill)
-        {
+        if let Some((incoming, mut payment)) = self.build_forward(
+            self.create_payment(Resolution::Fulfill).0,
+            HTLC_RANGE_SAT,
+            Resolution::Fulfill,
+        ) {
             let reason = if self.simulation.draw_bool(0.5) {
                 payment.amount_msat = self.draw_unique_sat(50_000..=99_000) * 1000;
                 "exceeds its incoming HTLC"
@@ -71,20 +88,21 @@ impl Workload {
 
     fn build_forward(
         &self,
+        payment_id: u64,
         range_sat: RangeInclusive<u64>,
         resolution: Resolution,
     ) -> Option<(ChannelId, Payment)> {
         let incoming = self.draw_channel(|_| true)?;
         let outgoing = self.draw_channel(|id| id != incoming)?;
-        let (payment_id, hash) = self.create_payment(resolution);
+        let hash = self.compute_hash(payment_id);
         let amount_msat = self.draw_unique_sat(range_sat) * 1000;
         let expiry = self.simulation.ledger.get_height() + self.simulation.draw_range(22..=36);
-        let purpose = Purpose::Forward {
+        self.get_model().add_forward(ForwardTerms {
+            hash,
             outgoing: outgoing.0,
             amount_msat,
             expiry,
-        };
-        self.get_model().add_purpose(hash, purpose);
+        });
         let payment = Payment {
             payment_id,
             payment_hash: None,
@@ -207,7 +225,7 @@ impl Workload {
                 approval: Vec::new(),
                 ignores_old_payments: false,
             }),
-            act: is_approved.then(|| (act, self.compute_expiry_s())),
+            act: is_approved.then(|| (act, self.draw_expiry_s())),
         })
         .await
     }

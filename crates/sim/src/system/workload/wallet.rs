@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::Workload;
 use super::calls::Command;
-use crate::reference::Subject;
+use crate::reference::{Answer, Subject};
 use crate::{Property, Violation};
 
 /// What the fee reserve has beyond `fee_reserve_sat`.
@@ -77,7 +77,7 @@ impl Workload {
             request: Request::Withdraw {
                 approval: Vec::new(),
             },
-            act: Some((Act::Withdraw(withdrawal), self.compute_expiry_s())),
+            act: Some((Act::Withdraw(withdrawal), self.draw_expiry_s())),
         })
     }
 
@@ -93,8 +93,10 @@ impl Workload {
             if commands.is_empty() {
                 return Ok(());
             }
-            for command in &commands {
-                self.run_command(command).await?;
+            for command in &mut commands {
+                if self.run_command(command).await? == Answer::Unknown {
+                    self.renew_approval(command);
+                }
             }
             self.mine_block(&Default::default()).await?;
         }

@@ -1,0 +1,495 @@
+//! What becomes of each incoming HTLC and of each offer.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lnquorum_channel::wire::{Features, NextHop};
+use lnquorum_gateway::proto::route_change::Kind as Change;
+use lnquorum_gateway::proto::update::Kind;
+use lnquorum_gateway::proto::{self, backing};
+use tokio::time::Instant;
+use tonic::{Code, Status};
+
+use super::calls::call;
+use super::channel::ChannelTask;
+use super::conversion::{parse_bytes, wrap_update};
+use super::{PeerId, Router};
+
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+const PAYMENT_PART_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_PART_EXPIRY_BLOCKS: u32 = 18;
+const WRITE_OFF_BLOCKS: u32 = 8;
+const REFUSED_FAILURE_DELAY: Duration = Duration::from_secs(1);
+
+/// The slot and the id of an incoming HTLC.
+pub(super) type Source = (u32, u64);
+
+#[derive(Default)]
+pub(super) struct Tables {
+    pub features: BTreeMap<PeerId, Features>,
+    pub reserved_slots: BTreeMap<u32, proto::ChannelKeys>,
+    pub funding_inputs: Vec<proto::WalletInput>,
+    /// By ticket. No two channels use the same one.
+    pub offers: Vec<Offer>,
+    pub decisions: BTreeMap<Source, Decision>,
+    pub invoices: BTreeMap<[u8; 32], Invoice>,
+    /// The hashes of the payments that have a call in progress.
+    pub running_payments: Vec<[u8; 32]>,
+    /// By slot, the evidence of a close at depth.
+    pub close_evidence: BTreeMap<u32, Vec<u8>>,
+    /// By outpoint, the last `output_spent` event's transaction.
+    pub reported_spends: BTreeMap<bitcoin::OutPoint, Vec<u8>>,
+    /// By slot, when the failures that the gateway has refused are due again.
+    failure_times: BTreeMap<u32, Instant>,
+}
+
+#[derive(Clone)]
+pub(super) struct Offer {
+    pub slot: u32,
+    pub terms: proto::AddHtlc,
+    payload: [u8; 32],
+    pub stage: OfferStage,
+    /// Whether its incoming HTLC or its payment no longer needs the ticket.
+    pub is_unrouted: bool,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum OfferStage {
+    /// Its route is being recorded.
+    Planned,
+    Queued(Instant),
+    /// Its ticket must be cancelled.
+    Withdrawn,
+    Offered,
+    Fulfilled([u8; 32]),
+    /// It has the evidence of a close, or no bytes.
+    Released(Vec<u8>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Decision {
+    /// It has the ticket.
+    Forwarded(u64),
+    /// A part of an invoice that waits for the others since this time.
+    Waiting(Instant),
+    Settling,
+    Fulfill([u8; 32]),
+    Fail,
+}
+
+pub(super) struct Invoice {
+    pub preimage: [u8; 32],
+    pub amount_msat: u64,
+    /// The waiting parts with their amounts. `None` while it is being settled, and once it is paid.
+    pub parts: Option<BTreeMap<Source, u64>>,
+}
+
+impl Offer {
+    pub fn build_route(&self) -> proto::Route {
+        proto::Route {
+            slot: self.slot,
+            ticket: self.terms.backing.unwrap_or_default().ticket,
+            amount_msat: self.terms.amount_msat,
+            cltv_expiry: self.terms.cltv_expiry,
+        }
+    }
+}
+
+impl Router {
+    /// Returns the new offer's ticket, which it also puts into `terms`.
+    pub(super) fn plan_offer(
+        &self,
+        slot: u32,
+        mut terms: proto::AddHtlc,
+        payload: [u8; 32],
+    ) -> u64 {
+        let offers = &mut self.tables.borrow_mut().offers;
+        let ticket = offers.len() as u64;
+        terms.backing.get_or_insert_default().ticket = ticket;
+        offers.push(Offer {
+            slot,
+            terms,
+            payload,
+            stage: OfferStage::Planned,
+            is_unrouted: false,
+        });
+        ticket
+    }
+
+    pub(super) fn get_offer(&self, ticket: u64) -> Offer {
+        self.tables.borrow().offers[ticket as usize].clone()
+    }
+
+    /// A fulfillment is final.
+    pub(super) fn set_stage(&self, ticket: u64, stage: OfferStage) {
+        let current = &mut self.tables.borrow_mut().offers[ticket as usize].stage;
+        if *current != stage && !matches!(current, OfferStage::Fulfilled(_)) {
+            *current = stage;
+            self.wake_channels();
+        }
+    }
+
+    pub(super) fn find_payload(&self, ticket: u64) -> [u8; 32] {
+        self.get_offer(ticket).payload
+    }
+
+    /// Returns the HTLC that gets a replaced commitment of `slot` revoked.
+    pub(super) fn build_probe(&self, slot: u32) -> proto::Update {
+        let terms = proto::AddHtlc {
+            amount_msat: 1,
+            payment_hash: b"lnquorum probe without preimage.".into(),
+            cltv_expiry: self.simulation.ledger.get_height() + 144,
+            backing: Some(proto::Backing {
+                kind: backing::Kind::Probe.into(),
+                ..Default::default()
+            }),
+        };
+        wrap_update(Kind::Add(
+            self.get_offer(self.plan_offer(slot, terms, [0; 32])).terms,
+        ))
+    }
+
+    /// Brings the offers of a channel to the stages that its `view` shows.
+    pub(super) fn update_offers(&self, view: &proto::Channel) {
+        for (ticket, offer) in self.list_offers(view.slot) {
+            let htlc = (view.htlcs.iter().chain(&view.replaced_htlcs))
+                .find(|htlc| htlc.ticket == Some(ticket));
+            let removal = htlc
+                .and_then(|htlc| htlc.removal.as_ref())
+                .map(|removal| &removal.preimage);
+            let stored = view.preimages.iter().find(|stored| stored.ticket == ticket);
+            let preimage = (removal.filter(|preimage| !preimage.is_empty()))
+                .or(stored.map(|stored| &stored.preimage));
+            let stage = match (preimage, htlc, offer.stage) {
+                (Some(preimage), ..) => OfferStage::Fulfilled(parse_bytes(preimage)),
+                (.., OfferStage::Released(_)) => continue,
+                (_, Some(_), _) => OfferStage::Offered,
+                (.., OfferStage::Offered) => OfferStage::Released(Vec::new()),
+                _ if view.released_tickets.contains(&ticket) => OfferStage::Released(Vec::new()),
+                _ => continue,
+            };
+            self.set_stage(ticket, stage);
+        }
+    }
+
+    pub(super) fn list_due_updates(
+        &self,
+        view: &proto::Channel,
+        may_offer: bool,
+    ) -> Vec<proto::Update> {
+        let tables = self.tables.borrow();
+        let may_fail = tables
+            .failure_times
+            .get(&view.slot)
+            .is_none_or(|time| *time <= Instant::now());
+        let removals = list_incoming_htlcs(view).filter_map(|htlc| {
+            match tables.decisions.get(&(view.slot, htlc.id))? {
+                Decision::Fulfill(preimage) => Some(Kind::Fulfill(proto::FulfillHtlc {
+                    htlc_id: htlc.id,
+                    preimage: preimage.into(),
+                })),
+                Decision::Fail if may_fail => Some(Kind::Fail(htlc.id)),
+                _ => None,
+            }
+        });
+        let offers = (tables.offers.iter())
+            .filter(|offer| {
+                may_offer && offer.slot == view.slot && matches!(offer.stage, OfferStage::Queued(_))
+            })
+            .map(|offer| Kind::Add(offer.terms.clone()));
+        removals.chain(offers).map(wrap_update).collect()
+    }
+
+    /// Withdraws the offer `ticket` or else all of `updates`, or delays their failures. Returns whether
+    /// the next commitment differs.
+    pub(super) fn refuse_updates(
+        &self,
+        slot: u32,
+        ticket: Option<u64>,
+        updates: &[proto::Update],
+    ) -> bool {
+        let kinds = updates.iter().filter_map(|update| update.kind.as_ref());
+        if ticket.is_none() && kinds.clone().any(|kind| matches!(kind, Kind::Fail(_))) {
+            (self.tables.borrow_mut().failure_times)
+                .insert(slot, Instant::now() + REFUSED_FAILURE_DELAY);
+            self.wake_channels();
+            return true;
+        }
+        let tickets = kinds.filter_map(|kind| match kind {
+            Kind::Add(add) => {
+                Some(add.backing?.ticket).filter(|own| ticket.is_none_or(|ticket| ticket == *own))
+            }
+            _ => None,
+        });
+        tickets
+            .map(|ticket| self.set_stage(ticket, OfferStage::Withdrawn))
+            .count()
+            > 0
+    }
+
+    fn list_offers(&self, slot: u32) -> Vec<(u64, Offer)> {
+        let offers = (0..).zip(self.tables.borrow().offers.clone());
+        offers.filter(|(_, offer)| offer.slot == slot).collect()
+    }
+
+    fn decide(&self, source: Source, decision: Decision) {
+        self.tables.borrow_mut().decisions.insert(source, decision);
+        self.wake_channels();
+    }
+
+    fn add_invoice_part(self: &Rc<Self>, source: Source, htlc: &proto::Htlc) -> Decision {
+        let (tables, hash) = (
+            &mut *self.tables.borrow_mut(),
+            parse_bytes(&htlc.payment_hash),
+        );
+        let Some(Invoice {
+            amount_msat,
+            parts: open_parts @ Some(_),
+            ..
+        }) = tables.invoices.get_mut(&hash)
+        else {
+            return Decision::Fail;
+        };
+        let parts = open_parts.get_or_insert_default();
+        parts.retain(|part, _| matches!(tables.decisions.get(part), Some(Decision::Waiting(_))));
+        let total_msat = parts.values().sum::<u64>() + htlc.amount_msat;
+        if total_msat > 2 * *amount_msat {
+            return Decision::Fail;
+        }
+        parts.insert(source, htlc.amount_msat);
+        if total_msat < *amount_msat {
+            return Decision::Waiting(Instant::now());
+        }
+        let sources = Vec::from_iter(open_parts.take().unwrap_or_default().into_keys());
+        (tables.decisions).extend(sources.iter().map(|source| (*source, Decision::Settling)));
+        self.spawn(self.clone().settle_payment(hash, sources));
+        Decision::Settling
+    }
+
+    async fn settle_payment(self: Rc<Self>, hash: [u8; 32], sources: Vec<Source>) {
+        let preimage = self.tables.borrow().invoices[&hash].preimage;
+        let settle = async {
+            for &(slot, htlc_id) in &sources {
+                call!(
+                    self,
+                    call_until_final,
+                    request_allowance,
+                    proto::RequestAllowanceRequest { slot, htlc_id }
+                )
+                .await?;
+            }
+            let request = proto::RecordPreimageRequest {
+                slot: sources[0].0,
+                preimage: preimage.into(),
+                htlc_id: Some(sources[0].1),
+            };
+            call!(self, call_until_final, record_preimage, request).await
+        };
+        let decision = match settle.await {
+            Ok(_) => Decision::Fulfill(preimage),
+            Err(_) => {
+                (self.tables.borrow_mut().invoices.entry(hash))
+                    .and_modify(|invoice| invoice.parts = Some(BTreeMap::new()));
+                Decision::Fail
+            }
+        };
+        sources
+            .into_iter()
+            .for_each(|source| self.decide(source, decision));
+    }
+}
+
+impl ChannelTask {
+    /// Makes the calls that the channel's HTLCs and tickets need outside a commitment.
+    pub async fn route_htlcs(&mut self) -> Result<(), Status> {
+        for (ticket, offer) in self.router.list_offers(self.slot) {
+            self.follow_offer(ticket, offer).await?;
+        }
+        for htlc in list_incoming_htlcs(&self.get_view()) {
+            let source = (self.slot, htlc.id);
+            let decision = self.router.tables.borrow().decisions.get(&source).copied();
+            let next = match decision {
+                None if self.handle.is_closing.get() => None,
+                None => Some(self.receive_htlc(htlc).await?),
+                Some(Decision::Forwarded(ticket)) => self.follow_forward(htlc, ticket).await?,
+                Some(Decision::Waiting(since)) => {
+                    let is_due = since.elapsed() > PAYMENT_PART_TIMEOUT
+                        || self.handle.is_closing.get()
+                        || htlc.cltv_expiry
+                            <= self.router.simulation.ledger.get_height() + MIN_PART_EXPIRY_BLOCKS;
+                    is_due.then_some(Decision::Fail)
+                }
+                Some(_) => None,
+            };
+            next.into_iter()
+                .for_each(|next| self.router.decide(source, next));
+        }
+        Ok(())
+    }
+
+    async fn follow_offer(&mut self, ticket: u64, offer: Offer) -> Result<(), Status> {
+        let (router, view) = (self.router.clone(), self.get_view());
+        let evidence = router
+            .tables
+            .borrow()
+            .close_evidence
+            .get(&self.slot)
+            .cloned();
+        let source = offer.terms.backing.unwrap_or_default();
+        let is_source_settled = || {
+            let incoming = router
+                .list_channels()
+                .into_iter()
+                .find(|handle| handle.slot == source.source_slot);
+            incoming.is_some_and(|handle| {
+                (handle.view.borrow().htlcs.iter())
+                    .all(|htlc| htlc.is_offered || htlc.id != source.source_htlc_id)
+            })
+        };
+        let change = match (offer.stage, evidence) {
+            (OfferStage::Queued(_) | OfferStage::Withdrawn, Some(evidence)) => {
+                router.set_stage(ticket, OfferStage::Released(evidence));
+                return Ok(());
+            }
+            _ if self.handle.is_closing.get() => return Ok(()),
+            (OfferStage::Queued(since), _) if since.elapsed() > OFFER_TIMEOUT => {
+                router.set_stage(ticket, OfferStage::Withdrawn);
+                return Ok(());
+            }
+            (OfferStage::Withdrawn, _) => Change::CancelTicket(ticket),
+            _ if !router.forgets_tickets => return Ok(()),
+            _ if offer.is_unrouted && view.released_tickets.contains(&ticket) => {
+                Change::ForgetRelease(ticket)
+            }
+            _ if view.preimages.iter().any(|stored| stored.ticket == ticket)
+                && is_source_settled() =>
+            {
+                Change::ForgetPreimage(proto::Resolution {
+                    id: ticket,
+                    ..Default::default()
+                })
+            }
+            _ => return Ok(()),
+        };
+        self.attempt_route_change(change).await.map(drop)
+    }
+
+    /// The gateway alone checks a forward's amount and expiry.
+    async fn receive_htlc(&mut self, htlc: &proto::Htlc) -> Result<Decision, Status> {
+        let router = self.router.clone();
+        let next_hop = self
+            .onions
+            .get(&htlc.id)
+            .and_then(|onion| onion.parse_next_hop());
+        let Some(NextHop::Forward {
+            channel_id,
+            amount_msat,
+            cltv_expiry,
+            payload,
+        }) = next_hop
+        else {
+            return Ok(router.add_invoice_part((self.slot, htlc.id), htlc));
+        };
+        let outgoing = router.channels.borrow().get(&channel_id).cloned();
+        let Some(outgoing) = outgoing.filter(|outgoing| outgoing.is_usable.get()) else {
+            return Ok(Decision::Fail);
+        };
+        let terms = proto::AddHtlc {
+            amount_msat,
+            payment_hash: htlc.payment_hash.clone(),
+            cltv_expiry,
+            backing: Some(proto::Backing {
+                kind: backing::Kind::Forward.into(),
+                ticket: 0,
+                source_slot: self.slot,
+                source_htlc_id: htlc.id,
+            }),
+        };
+        let ticket = router.plan_offer(outgoing.slot, terms, payload);
+        let request = self.build_route_request(Change::RouteHtlc(proto::RouteHtlc {
+            htlc_id: htlc.id,
+            route: Some(router.get_offer(ticket).build_route()),
+        }));
+        match call!(router, call_with_replay, update_routes, request).await {
+            Ok(view) => {
+                self.set_view(view);
+                router.set_stage(ticket, OfferStage::Queued(Instant::now()));
+                Ok(Decision::Forwarded(ticket))
+            }
+            Err(status) => {
+                router.set_stage(ticket, OfferStage::Withdrawn);
+                match status.code() {
+                    Code::Aborted => Err(status),
+                    _ => Ok(Decision::Fail),
+                }
+            }
+        }
+    }
+
+    async fn follow_forward(
+        &mut self,
+        htlc: &proto::Htlc,
+        ticket: u64,
+    ) -> Result<Option<Decision>, Status> {
+        let router = self.router.clone();
+        let is_due = htlc.cltv_expiry <= router.simulation.ledger.get_height() + WRITE_OFF_BLOCKS;
+        let change = match router.get_offer(ticket).stage {
+            OfferStage::Fulfilled(preimage) => {
+                let request = proto::RecordPreimageRequest {
+                    slot: self.slot,
+                    preimage: preimage.into(),
+                    htlc_id: Some(htlc.id),
+                };
+                call!(router, call_with_replay, record_preimage, request)
+                    .await
+                    .ok();
+                return Ok(Some(Decision::Fulfill(preimage)));
+            }
+            _ if self.handle.is_closing.get() => return Ok(None),
+            OfferStage::Released(confirmed_commitment_point) => {
+                Change::UnrouteHtlc(proto::Resolution {
+                    id: htlc.id,
+                    confirmed_commitment_point,
+                })
+            }
+            _ if is_due => Change::WriteOffHtlc(htlc.id),
+            _ => return Ok(None),
+        };
+        let is_unrouted = self.attempt_route_change(change).await?;
+        router.tables.borrow_mut().offers[ticket as usize].is_unrouted = is_unrouted;
+        Ok(is_unrouted.then_some(Decision::Fail))
+    }
+
+    /// Returns whether `change` has taken effect. Otherwise a later pass repeats it.
+    async fn attempt_route_change(&mut self, change: Change) -> Result<bool, Status> {
+        match call!(
+            self.router,
+            call_once,
+            update_routes,
+            self.build_route_request(change)
+        )
+        .await
+        {
+            Ok(view) => {
+                self.set_view(view);
+                Ok(true)
+            }
+            Err(status) if status.code() == Code::Aborted => Err(status),
+            Err(_) => Ok(false),
+        }
+    }
+
+    fn build_route_request(&self, change: Change) -> proto::UpdateRoutesRequest {
+        proto::UpdateRoutesRequest {
+            slot: self.slot,
+            changes: vec![proto::RouteChange { kind: Some(change) }],
+        }
+    }
+}
+
+/// Lists the irrevocable incoming HTLCs that no commitment has removed.
+fn list_incoming_htlcs(view: &proto::Channel) -> impl Iterator<Item = &proto::Htlc> {
+    (view.htlcs.iter())
+        .filter(|htlc| !htlc.is_offered && htlc.is_irrevocable && !htlc.is_being_removed)
+}

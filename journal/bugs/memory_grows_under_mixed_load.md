@@ -21,4 +21,6 @@
 **Fix.** None. [Sizing](../../docs/setup.md#size-a-voter) now counts closed channels. Releasing their memory was not tried.
 `resolver_releases_the_state_of_an_irrevocably_closed_channel` is expected to fail. It covers the resolver of the node, the gateway and the watchtower, but not a voter.
 
+**Rejected: dropping the state from the resolver alone.** It would pass that test. By the code, it would free almost nothing, because the client's slot table and the watchtower's records hold the same `Arc<SlotState>`; this was not measured. The client has to evict a state and load it again on demand. The catch-up of a lagging voter, a rotation's drain, link checks, the gateway's event replay and `channel list` all read closed channels.
+
 **Not measured.** A full list of charges, and a mixed load that reaches the limits. No test in CI checks these figures.

@@ -15,6 +15,7 @@
 - Skipping the precheck without asking the voters. A logged step cannot be withdrawn, so their refusal would close the incoming channel.
 - A timeout on `channel_ready` at our own depth. The peer's `minimum_depth` is not stored, and each disconnect interrupts its other channels. It is due at 144 confirmations.
 
-**Not changed.** A channel with one of our own payments in flight is still reestablished only with our own ledger view, because no voter checks that payment's failure.
+**Not changed.** A channel with one of our own payments in flight is still reestablished only with our own ledger view, because the peer could fail a payment that it has claimed.
+A write-off and a forward that ends on chain wait for that view too, because only the resolver finds their evidence.
 
-**Tests.** The cases `node/{revocation,commitment}_before_disconnect_is_discarded`, `node_ledger_outage_blocks_fail_back`, `opening_channel_awaits_reestablish_forever` and `exhausted_channel_fails_as_node`.
+**Tests.** The cases `node/{revocation,commitment,closing_sig}_before_disconnect_is_discarded`, `node_ledger_outage_blocks_fail_back`, `gateway/ledger_outage_blocks_fail_back`, `opening_channel_awaits_reestablish_forever` and `exhausted_channel_fails_as_node`.

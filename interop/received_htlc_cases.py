@@ -1,5 +1,7 @@
 """Which incoming HTLCs of a gateway channel count as a payment, and which the watchtower claims."""
 
+from collections.abc import Callable
+
 import grpc
 
 from checks import CheckError, require_never, require_true
@@ -42,33 +44,59 @@ def claim_repeated_hash_once(cluster: Cluster) -> None:
     require_never(mine_and_check, "a claim of the second HTLC", 5)
 
 
-def accept_two_parts(cluster: Cluster) -> list[GatewayChannel]:
-    """Returns three channels with an HTLC on one hash. Only the first two have passed RequestAllowance."""
+def settle_payment(channels: list[GatewayChannel], preimage: bytes = bytes(32)) -> None:
+    parts = [{"slot": channel.slot, "htlc_id": 0} for channel in channels]
+    channels[0].call_gateway("SettlePayment", preimage=preimage, parts=parts)
+
+
+def receive_three_parts(cluster: Cluster) -> list[GatewayChannel]:
+    """Returns three channels with an HTLC on one hash."""
     channels = [GatewayChannel(cluster) for _ in range(3)]
     for channel in channels:
         channel.commit_updates(PEER, build_addition(100_000_000, cluster.get_height() + 200))
-    for channel in channels[:2]:
-        channel.call_slot("RequestAllowance", htlc_id=0)
     return channels
 
 
-def require_record_of_second_part(channels: list[GatewayChannel]) -> None:
-    """Requires that the voters have the preimage for the second channel, and not for the third."""
-    recorded = [bool(channel.call_slot("GetChannel").htlcs[0].recorded_preimage) for channel in channels[1:]]
-    require_true(recorded == [True, False], f"expected recorded preimages [True, False], got {recorded}")
+def require_records(channels: list[GatewayChannel], expected: list[bool]) -> None:
+    recorded = [bool(channel.call_slot("GetChannel").htlcs[0].recorded_preimage) for channel in channels]
+    require_true(recorded == expected, f"expected recorded preimages {expected}, got {recorded}")
+
+
+def require_error(call: Callable[[], object], *expected_texts: str) -> None:
+    try:
+        call()
+    except grpc.RpcError as error:
+        return require_true(all(text in format_error(error) for text in expected_texts), format_error(error))
+    raise CheckError(f"expected an error with {expected_texts}, got OK")
 
 
 @register_gateway_case
 def record_preimage_for_all_parts(cluster: Cluster) -> None:
-    """The node is lost after its first RecordPreimage."""
-    channels = accept_two_parts(cluster)
-    channels[0].call_slot("RecordPreimage", preimage=bytes(32), htlc_id=0)
-    require_record_of_second_part(channels)
+    """The node is lost after SettlePayment. A wrong preimage decides nothing."""
+    channels = receive_three_parts(cluster)
+    require_error(lambda: settle_payment(channels[:2], b"\1" * 32), "INVALID_ARGUMENT")
+    settle_payment(channels[:2])
+    require_records(channels, [True, True, False])
 
 
 @register_gateway_case
-def record_fulfillment_for_all_parts(cluster: Cluster) -> None:
-    """The node is lost after it has fulfilled one part."""
-    channels = accept_two_parts(cluster)
+def refuse_failure_of_settled_part(cluster: Cluster) -> None:
+    """The node fulfills one part, and after a restart tries to fail the other, and an HTLC that is no part."""
+    channels = receive_three_parts(cluster)
+    settle_payment(channels[:2])
     channels[0].commit_updates(NODE, build_fulfillment(0))
-    require_record_of_second_part(channels)
+    cluster.restart_gateway()
+    settle_payment(channels[:2])
+    require_records(channels[1:], [True, False])
+    require_error(lambda: channels[1].send_commitment({"fail": 0}), "FAILED_PRECONDITION", "fail_back")
+    channels[2].commit_updates(NODE, {"fail": 0})
+
+
+@register_gateway_case
+def refuse_payment_with_failing_part(cluster: Cluster) -> None:
+    """The peer has not acknowledged the failure of the first part."""
+    channels = receive_three_parts(cluster)
+    channels[0].send_commitment({"fail": 0})
+    require_error(lambda: settle_payment(channels), "FAILED_PRECONDITION")
+    require_records(channels, [False] * 3)
+    channels[1].commit_updates(NODE, {"fail": 0})

@@ -33,6 +33,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [A model of a forward's whole life](forward-model.md)
 - [HTLCs that share a hash](shared-hashes.md)
 - [Preimages outside the sequence](recorded-preimages.md)
+- [One decision for each received payment](receipts.md)
 - [Limits that hold for the cluster: the allowance book](allowances.md)
 - [The allowance table at scale, and under peers that never resolve](allowance-table.md)
 - [What a commitment fee can cost us](commitment-fees.md)

@@ -170,7 +170,7 @@ define_methods! {
     validate_holder_commitment, revoke_holder_commitment, update_routes, update_payment,
     get_channel, list_channels, check_holder_secret, create_closing_nonce, sign_mutual_close,
     force_close, record_preimage, request_allowance, get_policy, list_outputs, withdraw,
-    broadcast_funding,
+    broadcast_funding, settle_payment,
 }
 
 impl Method {

@@ -350,7 +350,15 @@ fn build_route_calls(keys: &ClusterKeys, point: Point) -> Vec<Vec<u8>> {
         slot: BUSY_SLOT,
         htlc_id: 0,
     };
+    let settlement = proto::SettlePaymentRequest {
+        preimage: build_preimage(0).into(),
+        parts: vec![proto::PaymentPart {
+            slot: BUSY_SLOT,
+            htlc_id: 0,
+        }],
+    };
     calls.extend([
+        encode_call(Method::settle_payment, settlement),
         encode_call(Method::request_allowance, allowance),
         encode_call(Method::withdraw, proto::WithdrawRequest { approval }),
     ]);

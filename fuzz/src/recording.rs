@@ -133,6 +133,10 @@ fn send_queries(node: &mut Coordinator) {
             sequence: 0,
             preimages,
         },
+        Request::RecordPaymentPreimage {
+            preimage: build_preimage(1),
+            parts: vec![lnquorum_protocol::Source { slot, htlc_id: 1 }],
+        },
         Request::GetPreimages(vec![slot]),
         Request::RecordWatchtowerPass(WatchtowerPass {
             height: 1,

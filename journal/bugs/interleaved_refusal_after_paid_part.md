@@ -6,4 +6,4 @@
 
 **Cause.** A refusal now ends the parts that passed after a paid one, so [the limit of any other payment](interleaved_refusal_loses_part.md) applies to them too: those calls equal a refused attempt and its retry. No fix was tried.
 
-**Open.** `gateway/interleaved_refusal_after_paid_part` is expected to fail.
+**Test.** `gateway/interleaved_refusal_after_paid_part` was expected to fail until [one certified decision](../receipts.md) replaced these rules.

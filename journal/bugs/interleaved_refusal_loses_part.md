@@ -9,6 +9,6 @@
 **Fix.** It is recorded for the accepted parts too.
 
 **Limit.** Fulfilling only the later part records nothing for the earlier one. Those calls equal a refused attempt and its retry, whose earlier part must not be claimed (`gateway/concurrent_refusal_keeps_accepted_part --control`).
-`gateway/interleaved_refusal_loses_first_part` shows that loss, and is expected to fail.
+`gateway/interleaved_refusal_loses_first_part` shows that loss, and was expected to fail until [one certified decision](../receipts.md) replaced these rules.
 
 **Test.** `gateway/interleaved_refusal_loses_part`.

@@ -6,4 +6,4 @@
 
 **Cause.** "No mark" needs five reports at 3-of-5. With fewer, the timely close decides, because K-1 liars could hide the mark of a claim. No fix was tried.
 
-**Open.** `node/paused_device_reveals_unused_preimage` is expected to fail.
+**Test.** `node/paused_device_reveals_unused_preimage` was expected to fail until [one certified decision](../receipts.md) replaced these rules.

@@ -13,4 +13,4 @@
 
 **Rejected.** A revert: it would reopen `node/recovery_ignores_unconfirmed_claim`, and the cases of [a restarted or second recovery](recovery_forgets_evicted_claim.md), which read the mark. A fix needs a second mark, written between a claim's signature and its broadcast. That was not tried.
 
-**Open.** `node/recovery_reveals_marked_preimage` is expected to fail.
+**Test.** `node/recovery_reveals_marked_preimage` was expected to fail until [one certified decision](../receipts.md) replaced these rules.

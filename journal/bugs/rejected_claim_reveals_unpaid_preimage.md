@@ -8,4 +8,4 @@
 
 **No fix was tried.** The earlier fix stays: without it, one evicted claim loses the other parts, while this needs every broadcast to fail until an expiry.
 
-**Test.** `node/rejected_claim_reveals_unpaid_preimage` is expected to fail.
+**Test.** `node/rejected_claim_reveals_unpaid_preimage` was expected to fail until [one certified decision](../receipts.md) replaced these rules.

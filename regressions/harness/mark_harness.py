@@ -1,4 +1,4 @@
-"""Kills the node after a close quorum has a receipt's preimage, while only chosen voters have its use mark."""
+"""Kills the node after every voter has a receipt's preimage, while only chosen voters get its next requests."""
 
 import signal
 import socket
@@ -42,7 +42,7 @@ def omit_witnesses():
 
 
 def interrupt_mark(cluster, amounts_msat, marked_count, first_expiry_blocks=24):
-    """Every voter gets the preimage, and the first `marked_count` the node's next request. Kills the watchtower too."""
+    """Every voter gets the preimage, and the first `marked_count` the node's next requests. Kills the watchtowers."""
     multi_part_harness.LinkProxy = ResponseProxy
     proxies = insert_proxies(cluster)
     cluster.restart_node()

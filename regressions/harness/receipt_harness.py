@@ -1,7 +1,9 @@
-"""Interrupts a payment between the release of its receipt and the record of its preimage."""
+"""Interrupts a payment between the certificate of its receipt and the record of its preimage."""
 
 import json
+import os
 import re
+import signal
 import socket
 import time
 from contextlib import suppress
@@ -44,29 +46,50 @@ def find_preimage(cluster, payment_hash):
     return next(candidate for candidate in candidates if hash_bytes(candidate) == payment_hash)
 
 
+def has_stored_receipt(cluster, device_index, payment_hash):
+    """Searches the device's files for the start of a `Receipt` with two parts."""
+    return payment_hash + b"\x02\0\0\0" in read_files(cluster.directory / f"device{device_index}/data")
+
+
+def signal_watchtowers(cluster, signal_number):
+    for pid in list_watchtower_pids(cluster):
+        os.kill(pid, signal_number)
+
+
+def resume_watchtowers(cluster):
+    signal_watchtowers(cluster, signal.SIGCONT)
+
+
+def resume_release(cluster):
+    cluster.ledger_proxy.gate = None
+
+
+def get_expiry(channel):
+    return channel.peer.parties[PEER].updates[0]["add"]["cltv_expiry"]
+
+
 def interrupt_release(
     cluster, amounts_msat, first_expiry_blocks, receipt_voter_count, release_voter_count, before_release=None
 ):
     """Only the first `receipt_voter_count` voters get the receipt, and `release_voter_count` the preimage.
 
-    `before_release` is called with both channels between the two. If it closes both, no voter may get the preimage.
-    With a minority of holders it must stop the watchtowers, which copy the record.
+    `before_release` is called with both channels between the two. If it closes both, no voter gets the preimage
+    until `resume_release`. The watchtowers, which would publish the receipt, are paused until `resume_watchtowers`.
     """
     proxies, ledger_url = insert_proxies(cluster), cluster.config["ledger"]["url"]
     ledger_proxy, config_path = LedgerProxy(ledger_url.rstrip("/")), cluster.node_directory / "config.toml"
     config_path.write_text(config_path.read_text().replace(ledger_url, f"http://{ledger_proxy.address}"))
+    cluster.ledger_proxy = ledger_proxy
     cluster.restart_node()
     large, small = send_first_parts(cluster, amounts_msat, first_expiry_blocks)
     payment_hash = large.peer.parties[PEER].updates[0]["add"]["payment_hash"]
     preimage = find_preimage(cluster, payment_hash)
-    # A `ReceiptHeader`: the stage `Released`, an epoch, the hash and the number of sources.
-    header_pattern = re.compile(b"\x01\x01.{40}" + re.escape(payment_hash) + b"\x02\0\0\0", re.DOTALL)
 
     def read_device(device_index):
         return read_files(cluster.directory / f"device{device_index}/data")
 
     def has_receipt(device_index):
-        return header_pattern.search(read_device(device_index))
+        return has_stored_receipt(cluster, device_index, payment_hash)
 
     def list_holders():
         return [index for index in range(DEVICE_COUNT) if preimage in read_device(index)]
@@ -75,7 +98,8 @@ def interrupt_release(
         for proxy in proxies[voter_count:]:
             proxy.is_cut = True
 
-    # The node polls the ledger's tip after a quorum has the receipt, and before it sends the preimage.
+    # The node polls the ledger's tip after it has certified the receipt, and before it sends the preimage.
+    signal_watchtowers(cluster, signal.SIGSTOP)
     cut_links(receipt_voter_count)
     ledger_proxy.gate = lambda: any(map(has_receipt, range(DEVICE_COUNT)))
     small.send_revocation()
@@ -85,11 +109,10 @@ def interrupt_release(
         before_release(large, small)
     if all(channel.socket.fileno() < 0 for channel in (large, small)):
         wait_until(lambda: cluster.call_node("get_info")["peer_count"] == 0, "the disconnection of both peers")
-        ledger_proxy.gate = None
-        require_never(list_holders, "a preimage record while both peers are offline", 3)
+        require_never(list_holders, "a preimage record without a current ledger view", 3)
         return large, small, proxies
 
-    # No event shows that the node has confirmed its epoch. If the cut precedes that, the node sends no preimage.
+    # No event shows that the node has stored the certificate. If the cut precedes that, the node sends no preimage.
     expected_holders = set(range(min(release_voter_count, DEVICE_COUNT)))
     for delay_s in (1, 4, 7):
         time.sleep(delay_s)

@@ -1,12 +1,11 @@
 //! The client handle, its shared state and its tasks.
 
-use std::collections::BTreeSet;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use lnquorum_crypto::{DeviceSet, VoterSet};
-use lnquorum_protocol::{Cluster, HtlcPreimage, Settings, Slot, ValidationContext};
+use lnquorum_protocol::{Cluster, Settings, ValidationContext};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -63,10 +62,6 @@ pub(crate) struct Shared {
     pub allowances: Allowances,
     pub budgets: Budgets,
     pub recent_table_steps: Mutex<RecentTableSteps>,
-    /// The preimages for which [`Client::record_preimage_if_unsettled`] has not finished.
-    pub unrecorded_preimages: Mutex<BTreeSet<(Slot, HtlcPreimage)>>,
-    /// The preimages of [`Client::mark_recovery_claim`].
-    pub claimed_preimages: Mutex<BTreeSet<[u8; 32]>>,
     /// The earliest start of the next collection of reports, after one that saturated the links.
     pub next_collection_at: Mutex<Option<Instant>>,
     pub watchtowers: Watchtowers,
@@ -126,8 +121,6 @@ impl Client {
                 allowances: Allowances::default(),
                 budgets: Budgets::default(),
                 recent_table_steps: Mutex::default(),
-                unrecorded_preimages: Mutex::default(),
-                claimed_preimages: Mutex::default(),
                 next_collection_at: Mutex::default(),
                 watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),

@@ -8,6 +8,7 @@
 //! | start | [`Client::open`], [`Client::connect`], [`Client::start`] |
 //! | open and update a channel | [`Client::reserve_slot`], [`Client::submit`] |
 //! | reconnect to a peer | [`Client::resume_slot`], [`Client::check_secret`] |
+//! | receive a payment | [`PaymentReceiver`] |
 //! | close and sweep | [`Client::sign_closing`], [`Client::force_close`], [`Client::sign_spend`] |
 //! | watch and operate | [`Client::list_records`], [`Client::get_health`] |
 
@@ -35,7 +36,6 @@ pub mod peer_rules;
 mod points;
 mod preimage_tally;
 mod preimages;
-mod receipt_verdict;
 mod receipts;
 mod records;
 mod refusals;
@@ -60,7 +60,7 @@ pub use log::step_log::{LogError, LogKey, LogWrite, MemoryLog, StepLog};
 pub use log::store_log::StoreLog;
 pub use options::ClientOptions;
 pub use preimages::{PreimageListing, RecordedPreimages};
-pub use receipts::{PartDecision, PartRecord, ReceiptStatus, ReportedReceipts};
+pub use receipts::{PaymentHost, PaymentReceiver, PaymentVerdict};
 pub use records::{ClosedRecords, SlotRecord};
 pub use signing::outputs::{CommitmentSignatures, PendingOutput, RevocationSecret};
 pub use steps::request::StepRequest;

@@ -4,16 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use lnquorum_channel::{Claim, Side};
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{
-    Channel, HtlcPreimage, Limits, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing,
-    PreimageHeights, Receipt, Refusal, Request, Response, Rule, Slot, SlotState, Source,
-    check_funding,
+    Channel, HtlcPreimage, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, PreimageHeights,
+    Refusal, Request, Response, Rule, Settlement, Slot, SlotState, Source, check_funding,
 };
 use tokio::time::{Instant, sleep};
 
@@ -46,22 +43,10 @@ pub type RecordedPreimages = BTreeMap<Slot, BTreeSet<HtlcPreimage>>;
 pub struct PreimageListing {
     /// The usable preimages of each slot that has any, with the height by which K voters had them.
     pub heights: BTreeMap<Slot, PreimageHeights>,
-    /// The receipts whose preimages are left out, because they may be undisclosed.
-    pub withheld_receipts: Vec<Receipt>,
-    /// Those of `withheld_receipts` that another process may be claiming, because their records may be complete.
-    pub undetermined_receipts: Vec<Receipt>,
-    /// Those of `withheld_receipts` that have the use mark.
-    pub marked_receipts: BTreeSet<Receipt>,
-}
-
-/// Returns the preimages that a claim of `inputs` reveals.
-pub(crate) fn list_revealed_preimages(inputs: &[ClaimInput]) -> BTreeSet<[u8; 32]> {
-    BTreeSet::from_iter(inputs.iter().filter_map(|input| match input.claim {
-        Claim::HtlcSuccess { preimage, .. } | Claim::RemoteHtlcPreimage { preimage } => {
-            Some(preimage)
-        }
-        _ => None,
-    }))
+    /// The height that K reporters have reached.
+    pub(crate) voter_height: Option<u32>,
+    /// Why a payment's preimage is left out of `heights`: no quorum has stored it for all parts.
+    error: Option<ClientError>,
 }
 
 impl PreimageListing {
@@ -71,13 +56,26 @@ impl PreimageListing {
             .map(|(&slot, heights)| (slot, heights.keys().copied().collect()))
             .collect()
     }
+
+    /// Returns the usable preimage of `htlc`, the incoming HTLC `source`.
+    pub fn find_preimage(&self, source: Source, htlc: &Htlc) -> Option<[u8; 32]> {
+        (self.heights.get(&source.slot)?.keys())
+            .filter(|item| item.htlc_id.is_none_or(|id| id == source.htlc_id))
+            .map(|item| item.preimage)
+            .find(|preimage| compute_payment_hash(preimage) == htlc.payment_hash)
+    }
+
+    /// Returns an error if a reported preimage is left out. Use the others, and read again.
+    pub fn check_complete(&self) -> Result<()> {
+        self.error.clone().map_or(Ok(()), Err)
+    }
 }
 
 impl Client {
     /// Checks that the incoming HTLC `source` can be claimed, and sets its allowance aside.
     ///
-    /// Call it for every part of a received payment right before releasing the preimage, also for a
-    /// part that passed earlier. It does not wait, and a repeated call changes nothing. It returns
+    /// [`crate::PaymentReceiver::settle_payment`] calls it for every part, right before its decision.
+    /// It does not wait, and a repeated call changes nothing. It returns
     /// [`Missing::Ledger`] while the ledger view is stale, behind K voters, or still searches for the
     /// funding output or the fee reserve, and until the voters' views have confirmed the allowance. See
     /// [`Self::wait_for_allowances`].
@@ -108,11 +106,10 @@ impl Client {
                 MAX_TIP_AGE_S,
             )?;
             let height = own_height.max(confirmed_height.ok_or(Missing::Ledger)?);
-            let gap_blocks = validation_context.settings.limits.min_expiry_gap_blocks;
             Rule::ExpiryMargin.require_at_least(
                 "blocks until expiry",
                 live.htlc.cltv_expiry.saturating_sub(height),
-                gap_blocks / 2 + SETTLEMENT_MARGIN_BLOCKS + 1,
+                self.get_min_part_expiry_blocks(),
             )?;
             let outpoint = &channel.parameters().funding_outpoint;
             let is_current = own_height == height && ledger.is_history_known(outpoint);
@@ -133,6 +130,11 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    /// Returns the fewest blocks until its expiry with which an HTLC passes [`Self::accept_payment_part`].
+    pub fn get_min_part_expiry_blocks(&self) -> u32 {
+        self.get_settings().limits.min_expiry_gap_blocks / 2 + SETTLEMENT_MARGIN_BLOCKS + 1
     }
 
     /// Tells whether a ledger view that is not behind K voters shows no spend of the funding output.
@@ -201,8 +203,6 @@ impl Client {
             htlc_id: Some(source.htlc_id),
             preimage,
         };
-        let key = (source.slot, preimage);
-        self.shared.unrecorded_preimages.lock().insert(key);
         self.spawn(async move |client| {
             let is_finished = || {
                 let state = client.get_state(source.slot);
@@ -222,34 +222,7 @@ impl Client {
                     break;
                 }
             }
-            client.shared.unrecorded_preimages.lock().remove(&key);
         });
-    }
-
-    /// Starts the records that [`Self::record_preimage_if_unsettled`] has not finished, for the preimages that
-    /// `inputs` reveal. A device that signs their claim has then got them, for all parts of a payment.
-    pub(crate) fn send_unrecorded_preimages(&self, inputs: &[ClaimInput]) {
-        let revealed = list_revealed_preimages(inputs);
-        let mut unrecorded = self.shared.unrecorded_preimages.lock().clone();
-        unrecorded.retain(|(_, item)| revealed.contains(&item.preimage));
-        for (slot, item) in unrecorded {
-            let Some(state) = self.get_state(slot) else {
-                continue;
-            };
-            let request = Request::RecordPreimages {
-                slot,
-                sequence: state.sequence,
-                preimages: vec![item],
-            };
-            // The requests are queued before those of the signature, which does not wait for the responses.
-            let mut exchange = Exchange::start(self, self.list_voters(), request);
-            let (deadline, voter_count) = (self.compute_deadline(), self.list_voters().len());
-            self.spawn(async move |_| {
-                for _ in 0..voter_count {
-                    exchange.receive(deadline).await;
-                }
-            });
-        }
     }
 
     /// Tells whether the incoming HTLC `source` is live, and neither it nor its forward is fulfilled.
@@ -287,60 +260,98 @@ impl Client {
         states: Vec<Arc<SlotState>>,
         voter_count: usize,
     ) -> Result<RecordedPreimages> {
-        let ledger = &*self.shared.options.ledger;
-        Ok((self
-            .list_preimage_heights(states, voter_count, ledger)
-            .await?)
-            .list_preimages())
+        let listing = self.list_preimage_heights(states, voter_count).await?;
+        listing.check_complete()?;
+        Ok(listing.list_preimages())
     }
 
-    /// Like [`Self::list_preimages_of`], with the heights of the records. It judges receipts by `ledger`.
+    /// Like [`Self::list_preimages_of`], with the heights of the records. A payment's preimage that a
+    /// reporter lacks is first stored on `voter_count` voters, for all parts.
     pub async fn list_preimage_heights(
-        &self,
-        states: Vec<Arc<SlotState>>,
-        voter_count: usize,
-        ledger: &dyn LedgerView,
-    ) -> Result<PreimageListing> {
-        self.read_preimage_chunks(states, voter_count, ledger, false)
-            .await
-    }
-
-    /// Like [`Self::list_preimages_from`], but it discloses no receipt. It withholds each one whose
-    /// record is incomplete, for the caller to judge: only one of K devices need have a complete one.
-    /// It also withholds each one with a failed or expiring part.
-    pub async fn list_recovery_preimages(&self, voter_count: usize) -> Result<PreimageListing> {
-        let ledger = &*self.shared.options.ledger;
-        self.read_preimage_chunks(self.list_states(), voter_count, ledger, true)
-            .await
-    }
-
-    async fn read_preimage_chunks(
         &self,
         mut states: Vec<Arc<SlotState>>,
         voter_count: usize,
-        ledger: &dyn LedgerView,
-        is_recovery: bool,
     ) -> Result<PreimageListing> {
         states.retain(|state| has_incoming_htlcs(state));
         let reads: Vec<_> = (states.chunks(MAX_PREIMAGE_SLOT_COUNT))
-            .map(|states| self.collect_preimages(states, voter_count, ledger, is_recovery))
+            .map(|states| self.read_tallies(states, voter_count))
             .collect();
         let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
-        let mut listing = PreimageListing::default();
+        let mut tallies = Vec::new();
         while let Some(chunk) = reads.next().await.transpose()? {
-            listing.heights.extend(chunk.heights);
-            listing.withheld_receipts.extend(chunk.withheld_receipts);
-            (listing.undetermined_receipts).extend(chunk.undetermined_receipts);
-            listing.marked_receipts.extend(chunk.marked_receipts);
+            tallies.extend(chunk);
+        }
+        let mut listing = PreimageListing {
+            voter_height: tallies
+                .iter()
+                .filter_map(PreimageTally::get_ledger_height)
+                .max(),
+            ..PreimageListing::default()
+        };
+        // The received payments with a record that some reporter lacks, by preimage.
+        let mut payments = BTreeMap::<[u8; 32], BTreeSet<Source>>::new();
+        for (state, tally) in states.iter().zip(&tallies) {
+            let (slot, heights) = (state.slot, tally.list_preimages());
+            let mut others = Vec::new();
+            for item in
+                (heights.keys()).filter(|item| tally.count_reports(item) < tally.reporter_count)
+            {
+                match item.htlc_id.filter(|&htlc_id| tally.is_unrouted(htlc_id)) {
+                    Some(htlc_id) => drop(
+                        payments
+                            .entry(item.preimage)
+                            .or_default()
+                            .insert(Source { slot, htlc_id }),
+                    ),
+                    None => others.push(*item),
+                }
+            }
+            if !others.is_empty() {
+                self.spawn(async move |client| client.record_preimages(slot, &others).await);
+            }
+            if !heights.is_empty() {
+                listing.heights.insert(slot, heights);
+            }
+        }
+        let writes = (payments.iter()).map(|(&preimage, sources)| {
+            self.replicate_payment_preimage(preimage, sources, voter_count)
+        });
+        let results = join_all(Vec::from_iter(writes)).await;
+        for ((&preimage, sources), result) in payments.iter().zip(results) {
+            let Err(error) = result else { continue };
+            for source in sources {
+                let htlc_id = Some(source.htlc_id);
+                (listing.heights.entry(source.slot).or_default())
+                    .remove(&HtlcPreimage { htlc_id, preimage });
+            }
+            listing.error = Some(error);
         }
         Ok(listing)
     }
 
+    /// Stores the reported `preimage` of `sources` on `voter_count` voters, for all parts of their receipts.
+    async fn replicate_payment_preimage(
+        &self,
+        preimage: [u8; 32],
+        sources: &BTreeSet<Source>,
+        voter_count: usize,
+    ) -> Result<()> {
+        let (receipts, mut parts) = (self.get_receipts(), sources.clone());
+        for receipt in sources
+            .iter()
+            .filter_map(|&source| receipts.find_receipt(source))
+        {
+            parts.extend(&receipt.parts);
+        }
+        let mut settlement = Settlement::from_record(voter_count, preimage);
+        self.store_preimage(&mut settlement, &Vec::from_iter(parts))
+            .await
+    }
+
     /// Counts the reports of `voter_count` voters on `states`. A dispute extends the read to all voters.
-    pub(crate) async fn read_tallies<'a>(
+    async fn read_tallies<'a>(
         &self,
         states: &'a [Arc<SlotState>],
-        limits: &'a Limits,
         voter_count: usize,
     ) -> Result<Vec<PreimageTally<'a>>> {
         let request = Request::GetPreimages(states.iter().map(|state| state.slot).collect());
@@ -348,7 +359,7 @@ impl Client {
         let mut tallies = Vec::new();
         for state in states {
             let (threshold, channel) = (self.get_signer_count(), state.get_channel()?);
-            tallies.push(PreimageTally::new(threshold, channel, limits));
+            tallies.push(PreimageTally::new(threshold, channel));
         }
         let (mut reporters, mut dispute_deadline) = (VoterSet::EMPTY, None);
         loop {
@@ -378,7 +389,7 @@ impl Client {
     }
 
     /// Returns until when a disputed read waits for the `missing` voters. The first call sets `max_deadline`.
-    pub(crate) fn compute_dispute_deadline(
+    fn compute_dispute_deadline(
         &self,
         max_deadline: &mut Option<Instant>,
         missing: VoterSet,
@@ -389,58 +400,9 @@ impl Client {
             false => deadline.min(Instant::now() + RECONNECT_TIMEOUT),
         }
     }
-
-    /// Returns the reported preimages, after [`Self::apply_receipts`]. Also gives each of them to all
-    /// voters again if one lacks it.
-    async fn collect_preimages(
-        &self,
-        states: &[Arc<SlotState>],
-        voter_count: usize,
-        ledger: &dyn LedgerView,
-        is_recovery: bool,
-    ) -> Result<PreimageListing> {
-        let settings = self.get_settings();
-        let tallies = self
-            .read_tallies(states, &settings.limits, voter_count)
-            .await?;
-        let mut heights = Vec::from_iter(tallies.iter().map(PreimageTally::list_preimages));
-        let mut applications = Vec::new();
-        for ((state, tally), preimages) in states.iter().zip(&tallies).zip(&mut heights) {
-            if tally.needs_receipts() {
-                let slot = state.slot;
-                applications.push(self.apply_receipts(
-                    slot,
-                    tally,
-                    preimages,
-                    voter_count,
-                    ledger,
-                    is_recovery,
-                ));
-            }
-        }
-        let mut listing = PreimageListing::default();
-        for (receipt, is_undetermined) in try_join_all(applications).await?.concat() {
-            (listing.undetermined_receipts).extend(is_undetermined.then(|| receipt.clone()));
-            let is_marked = states.iter().zip(&tallies).any(|(state, tally)| {
-                (receipt.list_preimages(state.slot).iter()).any(|item| tally.count_marks(item) > 0)
-            });
-            (listing.marked_receipts).extend(is_marked.then(|| receipt.clone()));
-            listing.withheld_receipts.push(receipt);
-        }
-        for ((state, tally), heights) in states.iter().zip(&tallies).zip(heights) {
-            let (slot, preimages) = (state.slot, Vec::from_iter(heights.keys().copied()));
-            if !heights.is_empty() {
-                listing.heights.insert(slot, heights);
-            }
-            if (preimages.iter()).any(|item| tally.count_reports(item) < tally.reporter_count) {
-                self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
-            }
-        }
-        Ok(listing)
-    }
 }
 
-pub(crate) fn has_incoming_htlcs(state: &SlotState) -> bool {
+fn has_incoming_htlcs(state: &SlotState) -> bool {
     (state.channel.iter())
         .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
         .any(|live| live.htlc.offerer == Side::Remote)

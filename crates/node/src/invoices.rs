@@ -1,29 +1,27 @@
 //! Payments to the node. A preimage stays on the node until its parts add up, and each invoice is
 //! paid once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_channel::{Htlc, compute_payment_hash};
+use lnquorum_client::{PaymentHost, PaymentVerdict};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{
-    Evidence, MAX_RECEIPT_SOURCE_COUNT, Receipt, ReceiptHeader, ReceiptStage, SlotState, Source,
-};
+use lnquorum_protocol::{Evidence, MAX_RECEIPT_PART_COUNT, PartStatus, Slot, SlotState, Source};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::channel::{Input, Outcome};
+use crate::channel::Outcome;
 use crate::control::Invoice;
 use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
 use crate::node::Node;
 use crate::payment_store::{PaymentStore, Record};
-use crate::receipts::{
-    Claimability, build_receipt, check_part, decide_receipt, fetch_receipts, find_part,
-    list_live_htlcs, list_waiting_sources, wait_for_preimage,
-};
 
+/// How long a complete payment waits for evidence that its parts are claimable.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long the parts of a payment wait for the rest.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
 /// BOLT 4: the recipient fails a payment of more than this multiple of the invoice's amount.
@@ -33,16 +31,6 @@ const MAX_OVERPAYMENT_FACTOR: u64 = 2;
 pub struct Invoices {
     store: Arc<PaymentStore>,
     entries: Mutex<BTreeMap<[u8; 32], Entry>>,
-    /// It is locked before `entries`.
-    restoration: Mutex<Restoration>,
-}
-
-/// The progress of [`restore_receipts`].
-enum Restoration {
-    /// The HTLCs that have arrived meanwhile. Any of them may be a source of a receipt.
-    Pending(Vec<(Source, Htlc)>),
-    /// The sources of the restored receipts.
-    Complete(BTreeSet<Source>),
 }
 
 struct Entry {
@@ -57,20 +45,10 @@ struct Entry {
 enum Status {
     /// The HTLCs that wait for the total, with their amounts.
     Open(Vec<(Source, u64)>),
-    /// The receipt from before the start: the only HTLCs that can get the preimage.
-    Restored(Vec<Source>),
-    /// [`settle_invoice`] decides the outcome of these HTLCs.
+    /// [`settle_invoice`] decides the outcome of these HTLCs, or an earlier process has.
     Settling(Vec<Source>),
     /// The only HTLCs that get the preimage.
     Paid(Vec<Source>),
-}
-
-/// The record that this disk has of a receipt.
-#[derive(Clone, Copy, PartialEq)]
-enum ReceiptRecord {
-    Absent,
-    Current,
-    Legacy,
 }
 
 impl Invoices {
@@ -79,7 +57,6 @@ impl Invoices {
         let invoices = Self {
             store,
             entries: Mutex::default(),
-            restoration: Mutex::new(Restoration::Pending(Vec::new())),
         };
         for record in invoices.store.read_records()? {
             match record {
@@ -93,7 +70,7 @@ impl Invoices {
                     payment_hash,
                     sources,
                 } if !sources.is_empty() => {
-                    invoices.set_status(&payment_hash, Status::Restored(sources));
+                    invoices.set_status(&payment_hash, Status::Settling(sources));
                 }
                 Record::LegacyReceipt {
                     payment_hash,
@@ -101,7 +78,7 @@ impl Invoices {
                 } => {
                     if let Some(entry) = invoices.entries.lock().get_mut(&payment_hash) {
                         (entry.status, entry.has_legacy_receipt) =
-                            (Status::Restored(sources), true);
+                            (Status::Settling(sources), true);
                     }
                 }
                 Record::Receipt { .. }
@@ -148,106 +125,85 @@ impl Invoices {
         }
     }
 
-    async fn write_receipt(&self, payment_hash: [u8; 32], sources: Vec<Source>) -> io::Result<()> {
+    /// Tells whether the invoice with `payment_hash` awaits the outcome of `sources`.
+    fn is_settling(&self, payment_hash: &[u8; 32], sources: &[Source]) -> bool {
+        (self.entries.lock().get(payment_hash)).is_some_and(
+            |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
+        )
+    }
+
+    /// Stores the only HTLCs that can pay an invoice. It never returns after an error, which stops the node.
+    async fn write_sources(&self, payment_hash: [u8; 32], sources: Vec<Source>) {
         let record = Record::Receipt {
             payment_hash,
             sources,
         };
-        self.store.write_record(record).await
+        if self.store.write_record(record).await.is_err() {
+            std::future::pending().await
+        }
     }
 }
 
-/// Settles the receipts of earlier processes, from this disk and from the voters, and then passes on
-/// the HTLCs that have waited for that.
-pub(crate) async fn restore_receipts(node: Arc<Node>) {
-    let fetched = fetch_receipts(&node).await;
-    let (mut receipts, mut disclosed_sources) = (Vec::new(), fetched.disclosed_sources);
-    for (receipt, stage) in fetched.receipts {
-        receipts.push((receipt, Some(stage), ReceiptRecord::Absent));
+/// Lets the [`lnquorum_client::PaymentReceiver`] act on the node's channels and invoices.
+struct InvoiceHost<'a>(&'a Arc<Node>);
+
+impl PaymentHost for InvoiceHost<'_> {
+    async fn refresh_ledger(&self) -> Option<u32> {
+        self.0.onchain.refresh_ledger().await
     }
-    let (mut entries, mut undecryptable) = (node.invoices.entries.lock(), Vec::new());
-    for header in fetched.undecryptable {
-        match entries.get(&header.payment_hash) {
-            Some(&Entry { preimage, .. }) => {
-                let sources = header.sources;
-                let stage = Some(ReceiptStage::Accepted);
-                receipts.push((Receipt { preimage, sources }, stage, ReceiptRecord::Absent));
+
+    fn claim_part(&self, part: Source, preimage: [u8; 32]) {
+        self.0.onchain.claim_part(part, preimage);
+    }
+
+    async fn fulfill_parts(&self, parts: &[Source], preimage: [u8; 32]) {
+        let (node, payment_hash) = (self.0, compute_payment_hash(&preimage));
+        let is_common = |sources: &[Source]| sources.iter().any(|source| parts.contains(source));
+        let previous = (node.invoices.entries.lock().get_mut(&payment_hash)).and_then(|entry| {
+            let paid = Status::Paid(parts.to_vec());
+            match &entry.status {
+                Status::Paid(_) => None,
+                Status::Settling(sources) if is_common(sources) => None,
+                // Another host has decided this payment, so this disk has no record of it.
+                _ => Some(std::mem::replace(&mut entry.status, paid)),
             }
-            None => undecryptable.push(header),
-        }
-    }
-    let reported_preimages = BTreeSet::from_iter(receipts.iter().map(|item| item.0.preimage));
-    for entry in entries.values_mut() {
-        let Status::Restored(sources) = &entry.status else {
-            continue;
-        };
-        let (preimage, sources) = (entry.preimage, sources.clone());
-        let stored = Receipt { preimage, sources };
-        if !has_unsettled_part(&node, &stored) {
-            continue;
-        }
-        entry.status = Status::Open(Vec::new());
-        // A receipt at the voters replaces this disk's, which another host may not have had.
-        if reported_preimages.contains(&preimage) {
-            continue;
-        }
-        let mut sources = disclosed_sources.remove(&preimage).unwrap_or_default();
-        sources.extend(&stored.sources);
-        receipts.push(match entry.has_legacy_receipt {
-            true => (stored, None, ReceiptRecord::Legacy),
-            false => (
-                build_receipt(&node, preimage, sources),
-                None,
-                ReceiptRecord::Current,
-            ),
         });
-    }
-    for (preimage, sources) in disclosed_sources {
-        let receipt = build_receipt(&node, preimage, sources);
-        receipts.push((receipt, None, ReceiptRecord::Absent));
-    }
-    for (receipt, ..) in &receipts {
-        if let Some(entry) = entries.get_mut(&compute_payment_hash(&receipt.preimage))
-            && matches!(entry.status, Status::Open(_))
-        {
-            entry.status = Status::Settling(receipt.sources.clone());
+        if let Some(previous) = previous {
+            node.invoices
+                .write_sources(payment_hash, parts.to_vec())
+                .await;
+            if let Status::Open(waiting) = previous {
+                for (source, _) in waiting.iter().filter(|(source, _)| !parts.contains(source)) {
+                    fail_part(node, *source, &MPP_TIMEOUT);
+                }
+            }
+        }
+        for &part in parts {
+            node.send_outcome(part, Outcome::Fulfilled(preimage));
         }
     }
-    drop(entries);
-    let sources = (receipts.iter()).flat_map(|(receipt, ..)| list_live_sources(&node, receipt));
-    let waiting = (undecryptable.iter()).flat_map(|header| list_waiting_sources(&node, header));
-    let sources = BTreeSet::from_iter(sources.chain(waiting));
-    let mut restoration = node.invoices.restoration.lock();
-    if let Restoration::Pending(parts) = &*restoration {
-        for (source, htlc) in parts.iter().filter(|(source, _)| !sources.contains(source)) {
-            add_part(&node, *source, htlc);
-        }
-    }
-    *restoration = Restoration::Complete(sources);
-    for (receipt, stage, record) in receipts {
-        tokio::spawn(settle_invoice(node.clone(), receipt, stage, record));
-    }
-    for header in undecryptable {
-        tokio::spawn(settle_undecryptable_receipt(node.clone(), header));
+
+    fn is_closing(&self, slot: Slot) -> bool {
+        (self.0.registry.find_by_slot(slot)).is_none_or(|incoming| incoming.is_closing())
     }
 }
 
-/// Fulfills all parts of a replaced node key's receipt if another process discloses it, or fails all.
-async fn settle_undecryptable_receipt(node: Arc<Node>, header: ReceiptHeader) -> io::Result<()> {
-    let Some(preimage) = wait_for_preimage(&node, &header).await else {
-        for source in list_waiting_sources(&node, &header) {
-            fail_part(&node, source, &MPP_TIMEOUT);
+/// Continues the payments that this disk or the voters have from earlier processes, and settles new ones.
+pub(crate) async fn receive_payments(node: Arc<Node>) {
+    for entry in node.invoices.entries.lock().values() {
+        if let Status::Settling(sources) = &entry.status
+            && has_unsettled_part(&node, sources)
+        {
+            let (preimage, sources) = (entry.preimage, sources.clone());
+            tokio::spawn(settle_invoice(
+                node.clone(),
+                preimage,
+                sources,
+                entry.has_legacy_receipt,
+            ));
         }
-        return Ok(());
-    };
-    let (sources, stage) = (header.sources, Some(ReceiptStage::Accepted));
-    settle_invoice(
-        node,
-        Receipt { preimage, sources },
-        stage,
-        ReceiptRecord::Absent,
-    )
-    .await
+    }
+    node.receiver.run(&InvoiceHost(&node)).await;
 }
 
 /// Fulfills the irrevocable incoming `htlc` of the channel with `state` once its invoice has the
@@ -257,16 +213,8 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
         slot: state.slot,
         htlc_id: htlc.id,
     };
-    match &mut *node.invoices.restoration.lock() {
-        Restoration::Pending(parts) => parts.push((source, *htlc)),
-        Restoration::Complete(restored) if restored.contains(&source) => {}
-        Restoration::Complete(_) => add_part(node, source, htlc),
-    }
-}
-
-fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
+    let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
     let reject_part = || {
-        let height = node.follower.get_height().unwrap_or(0);
         fail_part(
             node,
             source,
@@ -279,10 +227,10 @@ fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
     };
     let sources: Vec<_> = match &mut entry.status {
         Status::Paid(sources) if sources.contains(&source) => {
-            return send_outcome(node, source, Outcome::Fulfilled(entry.preimage));
+            return node.send_outcome(source, Outcome::Fulfilled(entry.preimage));
         }
         Status::Settling(receipt) if receipt.contains(&source) => return,
-        Status::Paid(_) | Status::Settling(_) | Status::Restored(_) => return reject_part(),
+        Status::Paid(_) | Status::Settling(_) => return reject_part(),
         Status::Open(parts) => {
             for (part, _) in parts.extract_if(.., |(part, _)| is_unclaimable(node, *part)) {
                 fail_part(node, part, &MPP_TIMEOUT);
@@ -290,7 +238,9 @@ fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
             let amounts_msat = parts.iter().map(|&(_, amount_msat)| amount_msat);
             let total_msat = amounts_msat.fold(htlc.amount_msat, u64::saturating_add);
             let max_total_msat = entry.amount_msat.saturating_mul(MAX_OVERPAYMENT_FACTOR);
-            if parts.len() >= MAX_RECEIPT_SOURCE_COUNT
+            if parts.len() >= MAX_RECEIPT_PART_COUNT
+                || htlc.cltv_expiry.saturating_sub(height)
+                    < node.client.get_min_part_expiry_blocks()
                 || (entry.amount_msat > 0 && total_msat > max_total_msat)
             {
                 return reject_part();
@@ -307,67 +257,118 @@ fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
         }
     };
     entry.status = Status::Settling(sources.clone());
-    let preimage = entry.preimage;
-    let receipt = Receipt { preimage, sources };
-    tokio::spawn(settle_invoice(
-        node.clone(),
-        receipt,
-        None,
-        ReceiptRecord::Absent,
-    ));
+    let (node, preimage, payment_hash) = (node.clone(), entry.preimage, htlc.payment_hash);
+    tokio::spawn(async move {
+        (node.invoices.write_sources(payment_hash, sources.clone())).await;
+        settle_invoice(node, preimage, sources, false).await;
+    });
 }
 
-/// A part without evidence either way keeps waiting: [`decide_receipt`] requires that evidence.
-fn is_unclaimable(node: &Node, source: Source) -> bool {
-    check_part(node, source) == Claimability::Unclaimable
+/// Tells whether the HTLC `source` is on a closed channel, or the time or the fee reserve do not suffice to
+/// claim it. A part without evidence either way keeps waiting: the decision requires that evidence.
+fn is_unclaimable(node: &Arc<Node>, source: Source) -> bool {
+    InvoiceHost(node).is_closing(source.slot)
+        || node.client.accept_payment_part(source).is_err_and(|error| {
+            if !error.is_retryable() {
+                tracing::warn!(?source, "refusing a payment: {error}");
+            }
+            !error.is_retryable()
+        })
 }
 
-fn list_live_sources(node: &Node, receipt: &Receipt) -> Vec<Source> {
-    let is_live = |source: &Source| find_part(node, *source, &receipt.preimage).is_some();
-    receipt.sources.iter().copied().filter(is_live).collect()
+fn has_unsettled_part(node: &Node, sources: &[Source]) -> bool {
+    (sources.iter()).any(|&source| {
+        node.client
+            .find_part(source)
+            .is_some_and(|live| live.removal.is_none())
+    })
 }
 
-fn has_unsettled_part(node: &Node, receipt: &Receipt) -> bool {
-    (list_live_htlcs(node, receipt).iter()).any(|live| live.removal.is_none())
-}
-
-/// Fulfills all sources of `receipt` once it is durable, or fails all and reopens the invoice, which
-/// this disk may lack. An error stops the node.
+/// Settles the invoice of `preimage` with the durable `sources`, or fails them and reopens the invoice.
+/// With `is_legacy`, a finished source counts as fulfilled although the voters lack the preimage.
 async fn settle_invoice(
     node: Arc<Node>,
-    receipt: Receipt,
-    stage: Option<ReceiptStage>,
-    record: ReceiptRecord,
-) -> io::Result<()> {
-    let (preimage, sources) = (receipt.preimage, &receipt.sources);
+    preimage: [u8; 32],
+    sources: Vec<Source>,
+    is_legacy: bool,
+) {
     let (invoices, payment_hash) = (&node.invoices, compute_payment_hash(&preimage));
-    let has_invoice = (invoices.entries.lock().get(&payment_hash)).is_some_and(
-        |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
-    );
-    if has_invoice && record == ReceiptRecord::Absent {
-        invoices
-            .write_receipt(payment_hash, sources.clone())
-            .await?;
-    }
-    let is_released = decide_receipt(&node, &receipt, stage, record == ReceiptRecord::Legacy).await;
-    if is_released {
-        if has_invoice {
+    let is_settled = decide_payment(&node, preimage, &sources, is_legacy).await;
+    if invoices.is_settling(&payment_hash, &sources) {
+        if is_settled {
             invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
-        }
-        for source in list_live_sources(&node, &receipt) {
-            send_outcome(&node, source, Outcome::Fulfilled(preimage));
-        }
-    } else {
         // Without an unsettled part, the states no longer tell whether the invoice was paid.
-        if has_invoice && has_unsettled_part(&node, &receipt) {
-            invoices.write_receipt(payment_hash, Vec::new()).await?;
+        } else if has_unsettled_part(&node, &sources)
+            && find_listed_parts(&node, &payment_hash).is_none()
+        {
+            invoices.write_sources(payment_hash, Vec::new()).await;
             invoices.set_status(&payment_hash, Status::Open(Vec::new()));
         }
-        for source in list_live_sources(&node, &receipt) {
-            fail_part(&node, source, &MPP_TIMEOUT);
+    }
+    if !is_settled {
+        (sources.iter()).for_each(|&source| fail_part(&node, source, &MPP_TIMEOUT));
+    }
+}
+
+/// Returns whether `sources` are settled. Never returns in a fenced process, whose successor decides.
+async fn decide_payment(
+    node: &Arc<Node>,
+    preimage: [u8; 32],
+    sources: &[Source],
+    is_legacy: bool,
+) -> bool {
+    let (receiver, host) = (&node.receiver, &InvoiceHost(node));
+    let (payment_hash, deadline) = (
+        compute_payment_hash(&preimage),
+        Instant::now() + EVIDENCE_TIMEOUT,
+    );
+    timeout_at(deadline, receiver.wait_until_restored())
+        .await
+        .ok();
+    loop {
+        // Another host may have decided on other parts for this invoice.
+        if !node.invoices.is_settling(&payment_hash, sources)
+            || find_listed_parts(node, &payment_hash)
+                .is_some_and(|parts| !sources.iter().all(|source| parts.contains(source)))
+        {
+            return false;
+        }
+        let result = if is_legacy
+            && sources
+                .iter()
+                .any(|&source| node.client.find_part(source).is_none())
+        {
+            (receiver.use_preimage(preimage, sources, host).await).map(|()| PaymentVerdict::Settled)
+        } else {
+            receiver.settle_payment(preimage, sources, host).await
+        };
+        match result {
+            Ok(PaymentVerdict::Settled) => return true,
+            Err(error) if error.is_retryable() => {
+                tracing::debug!(%error, "cannot decide a payment; retrying")
+            }
+            Ok(PaymentVerdict::Refused(error)) | Err(error) => {
+                tracing::warn!(?sources, "refusing a payment: {error}");
+                return false;
+            }
+        }
+        if Instant::now() >= deadline && receiver.fail_parts(sources).is_ok() {
+            return false;
+        }
+        sleep(RETRY_DELAY).await;
+        if node.client.is_fenced() {
+            std::future::pending::<()>().await;
         }
     }
-    Ok(())
+}
+
+/// Returns the parts of the certified receipt with `payment_hash`.
+fn find_listed_parts(node: &Node, payment_hash: &[u8; 32]) -> Option<Vec<Source>> {
+    let receipts = node.client.get_receipts();
+    let receipt = receipts
+        .iter()
+        .find(|receipt| receipt.payment_hash == *payment_hash)?;
+    Some(receipt.parts.clone())
 }
 
 /// Fails the HTLC `source` if it still waits for other parts after [`PART_TIMEOUT`], or when it
@@ -396,18 +397,27 @@ async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
     }
 }
 
-pub(crate) fn fail_part(node: &Node, source: Source, reason: &[u8]) {
-    node.set_failure_reason(source, reason.into());
-    send_outcome(node, source, Outcome::Released(Evidence::Certified));
-}
-
-fn send_outcome(node: &Node, source: Source, outcome: Outcome) {
-    if let Some(incoming) = node.registry.find_by_slot(source.slot) {
-        incoming.send_input(Input::Outcome {
-            htlc_id: source.htlc_id,
-            outcome,
-        });
+/// Fails the HTLC `source` once it has no hold, unless it is paid by then.
+fn fail_part(node: &Arc<Node>, source: Source, reason: &[u8]) {
+    let reason = reason.to_vec();
+    let send_failure = move |node: &Node| {
+        node.set_failure_reason(source, reason);
+        node.send_outcome(source, Outcome::Released(Evidence::Certified));
+    };
+    if node.receiver.fail_parts(&[source]).is_ok() {
+        return send_failure(node);
     }
+    let node = node.clone();
+    tokio::spawn(async move {
+        if (node
+            .receiver
+            .wait_to_fail_parts(&[source], PartStatus::is_held)
+            .await)
+            .is_ok()
+        {
+            send_failure(&node);
+        }
+    });
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ mod payment_split;
 mod payment_store;
 mod payments;
 mod peer;
-mod receipts;
+mod recorded_preimages;
 mod registry;
 mod reservations;
 mod resumption;

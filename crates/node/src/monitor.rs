@@ -159,8 +159,13 @@ pub(crate) async fn relay_onchain_events(
                 ticket,
                 backing,
                 preimage,
+                is_uncertain,
             } => {
-                node.report_outcome(slot, ticket, backing, Outcome::Fulfilled(preimage));
+                let outcome = match is_uncertain {
+                    true => Outcome::Forgotten,
+                    false => Outcome::Fulfilled(preimage),
+                };
+                node.report_outcome(slot, ticket, backing, outcome);
             }
             OnChainEvent::HtlcFailed {
                 slot,

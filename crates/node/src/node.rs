@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bitcoin::constants::ChainHash;
-use lnquorum_client::{Client, HtlcRefusal};
+use lnquorum_client::{Client, HtlcRefusal, PaymentReceiver};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::ledger::LedgerView;
@@ -38,6 +38,7 @@ pub(crate) struct Node {
     pub registry: Registry,
     pub reservations: Reservations,
     pub invoices: Invoices,
+    pub receiver: PaymentReceiver,
     pub payments: Payments,
     pub payment_history: PaymentHistory,
     pub fee_policies: FeePolicies,
@@ -98,6 +99,14 @@ impl Node {
         self.client.record_preimage_if_unsettled(source, preimage);
     }
 
+    /// Tells the channel of the incoming HTLC `source` how to resolve it.
+    pub fn send_outcome(&self, source: Source, outcome: Outcome) {
+        if let Some(incoming) = self.registry.find_by_slot(source.slot) {
+            let htlc_id = source.htlc_id;
+            incoming.send_input(Input::Outcome { htlc_id, outcome });
+        }
+    }
+
     /// Sets the `reason` that is sent if the incoming HTLC `source` is failed.
     pub fn set_failure_reason(&self, source: Source, reason: Vec<u8>) {
         if let Some(incoming) = self.registry.find_by_slot(source.slot) {
@@ -129,12 +138,7 @@ impl Node {
                 if let Outcome::Fulfilled(preimage) = outcome {
                     self.keep_preimage(source, preimage);
                 }
-                if let Some(incoming) = self.registry.find_by_slot(source.slot) {
-                    incoming.send_input(Input::Outcome {
-                        htlc_id: source.htlc_id,
-                        outcome,
-                    });
-                }
+                self.send_outcome(source, outcome);
             }
             Backing::Payment | Backing::DailyLimit => {
                 self.payments.report_outcome(slot, ticket, outcome)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use lnquorum_channel::wire::NodeKey;
-use lnquorum_client::Client;
+use lnquorum_client::{Client, PaymentReceiver};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::{PAYMENT_SLOT, SlotState};
@@ -17,13 +17,14 @@ use crate::accounting::{Accounting, scan_blocks};
 use crate::channel::ChannelTask;
 use crate::control::{self, ControlError, Request};
 use crate::fee_policy::FeePolicies;
-use crate::invoices::{Invoices, restore_receipts};
+use crate::invoices::{Invoices, receive_payments};
 use crate::load::StepLoad;
 use crate::monitor;
 use crate::node::Node;
 use crate::payment_history::PaymentHistory;
 use crate::payments::{self, Payments};
 use crate::peer::PeerServer;
+use crate::recorded_preimages::restore_recorded_preimages;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
 use crate::resumption::spawn_resumption;
@@ -71,6 +72,7 @@ impl NodeHandle {
             OnChainConfig::for_node(),
         );
         let node = Arc::new(Node {
+            receiver: PaymentReceiver::new(parts.client.clone()),
             client: parts.client,
             follower: parts.follower,
             onchain,
@@ -105,7 +107,8 @@ impl NodeHandle {
             node.start_channels();
             rebuilt_sender.send_replace(true);
             tokio::spawn(payments::resume_payments(node.clone()));
-            tokio::spawn(restore_receipts(node.clone()));
+            tokio::spawn(restore_recorded_preimages(node.clone()));
+            tokio::spawn(receive_payments(node.clone()));
             tokio::spawn(resolve_stalled_routes(node.clone()));
             tokio::spawn(warm_channels(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));

@@ -52,7 +52,7 @@ mod withdrawal_tracking;
 use std::sync::Arc;
 
 use bitcoin::Txid;
-use lnquorum_client::{Client, RecordedPreimages};
+use lnquorum_client::{Client, PaymentHost, PreimageListing, RecordedPreimages};
 use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
 use serde::{Deserialize, Serialize};
@@ -167,6 +167,9 @@ pub enum OnChainEvent {
         backing: Backing,
         /// The preimage.
         preimage: [u8; 32],
+        /// Whether the HTLC is a payment's part that may have failed instead: the close has fulfilled only
+        /// some parts with its hash, and no voter knows which.
+        is_uncertain: bool,
     },
     /// An offered HTLC is, at depth, timed out, punished or absent from the confirmed commitment.
     HtlcFailed {
@@ -309,20 +312,6 @@ impl OnChain {
         self.scheduler.has_preimage(source, payment_hash)
     }
 
-    /// Has each of `sources` claimed once a claim of ours reveals its preimage, for a recovery whose
-    /// devices may lack that record. Call it once, before [`Self::update_records`].
-    pub fn set_receipt_sources(
-        &self,
-        sources: std::collections::BTreeSet<lnquorum_protocol::Source>,
-    ) {
-        self.scheduler.receipt_sources.get_or_init(|| sources);
-    }
-
-    /// Reverts [`Self::add_preimage`] for the sources of `receipt`.
-    pub fn remove_preimage(&self, receipt: &lnquorum_protocol::Receipt) {
-        self.scheduler.remove_preimage(receipt);
-    }
-
     /// Records the secret of the peer's last `revoke_and_ack`, which is never certified if the
     /// commitment confirms first.
     pub fn add_remote_secret(&self, slot: Slot, secret: [u8; 32]) {
@@ -355,16 +344,16 @@ impl OnChain {
         });
     }
 
-    /// Passes the preimages that a close quorum has recorded to the resolver.
-    pub async fn load_preimages(&self, client: &Client) -> Result<(), OnChainError> {
+    /// Passes the preimages that a close quorum has recorded to the resolver, and returns them.
+    pub async fn load_preimages(&self, client: &Client) -> Result<PreimageListing, OnChainError> {
         let voter_count = client.cluster().quorums().close;
-        let (states, ledger) = (client.list_states(), &self.scheduler.follower);
-        let listing = (client.list_preimage_heights(states, voter_count, ledger)).await?;
+        let listing = (client.list_preimage_heights(client.list_states(), voter_count)).await?;
         self.add_recorded_preimages(listing.list_preimages());
         if self.scheduler.config.has_current_states {
             self.scheduler.check_deadlines();
         }
-        Ok(())
+        listing.check_complete()?;
+        Ok(listing)
     }
 
     fn add_recorded_preimages(&self, recorded: RecordedPreimages) {
@@ -383,5 +372,16 @@ impl OnChain {
     /// Returns the progress of `slot`, if a confirmed transaction spends its funding output.
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
         self.scheduler.get_resolution(slot)
+    }
+}
+
+impl PaymentHost for OnChain {
+    async fn refresh_ledger(&self) -> Option<u32> {
+        self.scheduler.follower.wait_until_current().await;
+        lnquorum_protocol::ledger::LedgerView::get_height(&self.scheduler.follower)
+    }
+
+    fn claim_part(&self, part: lnquorum_protocol::Source, preimage: [u8; 32]) {
+        self.add_preimage(part.slot, Some(part.htlc_id), preimage);
     }
 }

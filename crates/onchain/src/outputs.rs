@@ -84,10 +84,6 @@ pub(super) struct Outputs {
     pub min_spend_depth: u32,
     /// The preimages that spends of offered HTLCs revealed, by payment hash.
     pub revealed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
-    /// The preimages that our claims of incoming HTLCs revealed, by payment hash.
-    pub claimed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
-    /// The payment hash of each incoming HTLC that no block spends, and whose preimage is unknown.
-    pub unclaimable_htlcs: BTreeMap<OutPoint, [u8; 32]>,
     /// The hash, the sat and the expiry of each offered HTLC whose output is not spent at depth.
     unsettled_offers: BTreeSet<([u8; 32], u64, u32)>,
     /// The terms of each offered HTLC's output, and whether a block spends it with the preimage.
@@ -198,7 +194,7 @@ impl Outputs {
             // The claimed output is unidentified, so it may be that of `offered`.
             (0, 0) if self.revealed_preimages.contains_key(payment_hash) => false,
             // A pending step can have moved its amount to the peer's balance.
-            (0, _) => !record.has_pending_fulfillment(offered.ticket),
+            (0, _) => record.has_pending_fulfillment(offered.ticket) == Some(false),
             // This includes a claim in the mempool.
             (_, 1) => !self.revealed_preimages.contains_key(payment_hash),
             (equal_count, _) => {
@@ -212,6 +208,16 @@ impl Outputs {
                     && claimed_count <= BTreeSet::from_iter(preceding_tickets).len()
             }
         }
+    }
+
+    /// Tells whether the close lacks `offered`, and the records do not show whether it was fulfilled or failed.
+    pub fn is_outcome_unknown(&self, record: &ChannelRecord, offered: &OfferedHtlc) -> bool {
+        let terms = offered.get_output_terms();
+        record.has_pending_fulfillment(offered.ticket).is_none()
+            && self
+                .offered_outputs
+                .iter()
+                .all(|(other, _)| *other != terms)
     }
 
     /// Matches the unidentified outputs to the offered HTLCs with `payment_hash` by amount, and a claimed
@@ -371,7 +377,6 @@ impl OutputScan<'_> {
                 // An anchor is worth little more than its fee, and anyone can spend it after 16 blocks.
                 _ => continue,
             };
-            let has_action = action.is_some();
             let spend = self.visit_output(
                 &mut outputs,
                 outpoint,
@@ -406,8 +411,6 @@ impl OutputScan<'_> {
                     outputs
                         .unspent_offered_htlcs
                         .insert(outpoint, htlc.payment_hash);
-                } else if !has_action {
-                    (outputs.unclaimable_htlcs).insert(outpoint, htlc.payment_hash);
                 }
             }
         }
@@ -495,15 +498,13 @@ impl OutputScan<'_> {
         else {
             return Ok(());
         };
-        if let Some(htlc) = htlc
+        if let Some(htlc) = htlc.filter(|htlc| htlc.offerer == Side::Local)
             && let Some(preimage) =
                 extract_preimage(&transaction.input[index].witness, &htlc.payment_hash)
         {
-            let preimages = match htlc.offerer {
-                Side::Local => &mut outputs.revealed_preimages,
-                Side::Remote => &mut outputs.claimed_preimages,
-            };
-            preimages.insert(htlc.payment_hash, preimage);
+            outputs
+                .revealed_preimages
+                .insert(htlc.payment_hash, preimage);
         }
         let (owner, point, action) = match &self.closing.kind {
             ClosingKind::Local(local) => (

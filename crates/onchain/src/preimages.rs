@@ -33,10 +33,6 @@ impl ReportedPreimages {
         self.0.contains_key(&(payment_hash, Some(htlc_id)))
     }
 
-    pub fn remove_preimage(&mut self, htlc_id: Option<u64>, preimage: [u8; 32]) {
-        self.0.remove(&(compute_payment_hash(&preimage), htlc_id));
-    }
-
     /// Drops the preimages that no HTLC of `record` needs, once they are the majority.
     pub fn prune_preimages(&mut self, record: &ChannelRecord) {
         if self.0.len() > 2 * record.list_live_htlcs().count() {

@@ -158,32 +158,57 @@ impl ChannelRecord {
                 .any(|fulfillment| fulfillment.ticket == ticket)
     }
 
-    /// Tells whether a pending step or a ballot's version fulfills the offered HTLC with `ticket`.
-    /// A version names no ids, so each HTLC that it lacks counts if it has that HTLC's preimage.
-    pub(super) fn has_pending_fulfillment(&self, ticket: Ticket) -> bool {
-        let is_fulfilled = |live: &LiveHtlc| {
-            let htlc = &live.htlc;
-            let is_preimage = |preimage| compute_payment_hash(preimage) == htlc.payment_hash;
-            let is_in_step = (self.list_pending_operations())
-                .flat_map(|operation| match operation {
-                    Operation::HoldLocal { updates, .. } => &updates[..],
-                    _ => &[],
-                })
-                .any(|update| {
-                    matches!(update, Update::Fulfill { htlc_id, preimage }
-                        if *htlc_id == htlc.id && is_preimage(preimage))
-                });
-            is_in_step
-                || self.ballot_versions.iter().any(|version| {
-                    live.removal.is_none()
-                        && live.stage >= Stage::Returned
-                        && !version.commitment.content.htlcs.contains(htlc)
-                        && version.preimages.iter().any(is_preimage)
+    /// Tells whether a pending step or a ballot's version fulfills the offered HTLC with `ticket`, or
+    /// returns `None` if a version fulfills only some of the HTLCs with its hash, and no step names them.
+    pub(super) fn has_pending_fulfillment(&self, ticket: Ticket) -> Option<bool> {
+        let holds = || {
+            self.list_pending_operations()
+                .filter_map(|operation| match operation {
+                    Operation::HoldLocal {
+                        updates,
+                        signatures,
+                        ..
+                    } => Some((updates, signatures)),
+                    _ => None,
                 })
         };
-        (self.list_live_htlcs())
+        let removable = Vec::from_iter(
+            (self.list_live_htlcs())
+                .filter(|live| {
+                    live.htlc.offerer == Side::Local
+                        && live.removal.is_none()
+                        && live.stage >= Stage::Returned
+                })
+                .map(|live| live.htlc),
+        );
+        let mut result = Some(false);
+        for live in (self.list_live_htlcs())
             .filter(|live| live.get_backing().is_some_and(|(other, _)| other == ticket))
-            .any(is_fulfilled)
+        {
+            let htlc = &live.htlc;
+            let is_in_step = holds().flat_map(|(updates, _)| updates).any(|update| {
+                matches!(update, Update::Fulfill { htlc_id, preimage }
+                    if *htlc_id == htlc.id && compute_payment_hash(preimage) == htlc.payment_hash)
+            });
+            if is_in_step {
+                return Some(true);
+            }
+            for version in &self.ballot_versions {
+                let has_step =
+                    holds().any(|(_, signatures)| *signatures == version.commitment.signatures);
+                match is_fulfilled_by_version(
+                    htlc,
+                    &removable,
+                    &version.commitment.content.htlcs,
+                    &version.preimages,
+                ) {
+                    Some(true) => return Some(true),
+                    None if !has_step => result = None,
+                    _ => {}
+                }
+            }
+        }
+        result
     }
 
     /// Returns the preimage of `payment_hash` if the state, a pending step or a ballot has it.
@@ -304,5 +329,51 @@ fn get_preimage<F>(update: &Update<F>) -> Option<[u8; 32]> {
     match update {
         Update::Fulfill { preimage, .. } => Some(*preimage),
         _ => None,
+    }
+}
+
+/// Tells whether a ballot's version with `remaining` HTLCs fulfills `htlc`. A version names no ids, and has one
+/// of `preimages` for each fulfillment. So the result is `None` if it lacks more of the `removable` HTLCs with
+/// that hash than it fulfills.
+fn is_fulfilled_by_version(
+    htlc: &Htlc,
+    removable: &[Htlc],
+    remaining: &[Htlc],
+    preimages: &[[u8; 32]],
+) -> Option<bool> {
+    let removed = (removable.iter())
+        .filter(|other| other.payment_hash == htlc.payment_hash && !remaining.contains(other));
+    let fulfilled_count = (preimages.iter())
+        .filter(|preimage| compute_payment_hash(preimage) == htlc.payment_hash)
+        .count();
+    if fulfilled_count == 0 || !removed.clone().any(|other| other == htlc) {
+        return Some(false);
+    }
+    (removed.count() <= fulfilled_count).then_some(true)
+}
+
+#[cfg(test)]
+mod version_tests {
+    use super::*;
+
+    #[test]
+    fn outcome_is_unknown_if_a_version_fulfills_one_of_two_removed_parts() {
+        let parts = [0, 1].map(|id| Htlc {
+            offerer: Side::Local,
+            id,
+            amount_msat: 1_000 + id,
+            payment_hash: compute_payment_hash(&[5; 32]),
+            cltv_expiry: 500,
+        });
+        for (remaining, preimages, expected) in [
+            (&[][..], &[[5; 32]][..], [None; 2]),
+            (&[], &[[5; 32]; 2], [Some(true); 2]),
+            (&[], &[[6; 32]], [Some(false); 2]),
+            (&parts[..1], &[[5; 32]], [Some(false), Some(true)]),
+        ] {
+            let results =
+                parts.map(|part| is_fulfilled_by_version(&part, &parts, remaining, preimages));
+            assert_eq!(results, expected);
+        }
     }
 }

@@ -39,8 +39,6 @@ pub(super) struct PassCache {
     signed_commitment: Option<SignedClose>,
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
-    /// The scan of other processes' claims of incoming HTLCs.
-    claim_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
     reported_spends: ReportedSpends,
 }
@@ -556,16 +554,6 @@ impl<'a> Pass<'a> {
             .scan_spends(ledger.get_rpc(), &outputs.unspent_offered_htlcs)
             .await;
         outputs.revealed_preimages.extend(&scan.preimages);
-        // Any claim of ours gives the payer the preimage, so the payment's other parts are due too.
-        if let Some(sources) = self.scheduler.receipt_sources.get() {
-            let claim_scan = &mut self.cache.claim_scan;
-            (claim_scan.scan_spends(ledger.get_rpc(), &outputs.unclaimable_htlcs)).await;
-            outputs.claimed_preimages.extend(&claim_scan.preimages);
-            if !outputs.claimed_preimages.is_empty() {
-                let is_part = |source| sources.contains(&source);
-                (self.scheduler).distribute_preimages(&outputs.claimed_preimages, is_part);
-            }
-        }
         let evidence = closing.build_evidence(channel);
         let is_at_depth = closing.is_complete() && closing_depth >= limits.confirmation_depth;
         self.report_offered_htlcs(record, &outputs, is_at_depth.then_some(evidence))
@@ -673,7 +661,7 @@ impl<'a> Pass<'a> {
         let slot = self.slot;
         // A peer can claim an HTLC on the ledger and then fail it, which removes it from the record.
         if !outputs.revealed_preimages.is_empty() {
-            (self.scheduler).distribute_preimages(&outputs.revealed_preimages, |_| true);
+            (self.scheduler).distribute_preimages(&outputs.revealed_preimages);
         }
         self.report_unoffered_routes(record, outputs).await;
         for offered in Vec::from_iter(record.list_offered_htlcs()) {
@@ -699,6 +687,8 @@ impl<'a> Pass<'a> {
                         ticket,
                         backing,
                         preimage,
+                        is_uncertain: matches!(backing, Backing::Payment | Backing::DailyLimit)
+                            && outputs.is_outcome_unknown(record, &offered),
                     },
                 )
                 .await;
@@ -736,6 +726,7 @@ impl<'a> Pass<'a> {
                     ticket,
                     backing,
                     preimage,
+                    is_uncertain: false,
                 };
                 self.send_event(EventKey::RouteFulfilled(source), event)
                     .await;

@@ -1,7 +1,7 @@
 //! The table of channels, and the queue that runs the resolver on them in order of deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
@@ -48,8 +48,6 @@ pub(super) struct Scheduler {
     pub config: OnChainConfig,
     /// Has no empty value. It is locked after `table`.
     pub claimable_htlcs: Mutex<BTreeMap<Slot, ClaimableHtlcs>>,
-    /// The HTLCs that get the preimage of a claim of ours. Only a recovery sets them.
-    pub receipt_sources: OnceLock<BTreeSet<Source>>,
     table: Mutex<Table>,
     wakeup: Notify,
     pass_finished: Notify,
@@ -136,7 +134,6 @@ impl Scheduler {
             follower,
             events,
             config,
-            receipt_sources: OnceLock::new(),
             claimable_htlcs: Mutex::default(),
             table: Mutex::default(),
             wakeup: Notify::new(),
@@ -223,33 +220,12 @@ impl Scheduler {
         }
     }
 
-    /// Holds the lock for all sources, so that a pass that finds the preimage in a claim restores each.
-    pub fn remove_preimage(&self, receipt: &lnquorum_protocol::Receipt) {
-        let mut table = self.table.lock();
-        for &Source { slot, htlc_id } in &receipt.sources {
-            let Some(entry) = table.entries.get_mut(&slot) else {
-                continue;
-            };
-            (entry.preimages).remove_preimage(Some(htlc_id), receipt.preimage);
-            if entry.task.is_some() {
-                self.schedule_pass(&mut table, slot, CloseReason::Requested);
-            }
-        }
-    }
-
-    /// Gives each of `preimages`, by payment hash, to every incoming HTLC on it that `is_selected`.
-    pub fn distribute_preimages(
-        &self,
-        preimages: &BTreeMap<[u8; 32], [u8; 32]>,
-        is_selected: impl Fn(Source) -> bool,
-    ) {
+    /// Gives each of `preimages`, by payment hash, to every incoming HTLC on it.
+    pub fn distribute_preimages(&self, preimages: &BTreeMap<[u8; 32], [u8; 32]>) {
         let mut matches = Vec::new();
         for (&slot, entry) in &self.table.lock().entries {
             let htlcs = entry.record.list_live_htlcs().map(|live| &live.htlc);
-            let incoming = htlcs.filter(|htlc| {
-                let htlc_id = htlc.id;
-                htlc.offerer == Side::Remote && is_selected(Source { slot, htlc_id })
-            });
+            let incoming = htlcs.filter(|htlc| htlc.offerer == Side::Remote);
             matches.extend(incoming.filter_map(|htlc| {
                 Some((slot, Some(htlc.id), *preimages.get(&htlc.payment_hash)?))
             }));

@@ -8,6 +8,7 @@
 //! | what devices sign | [`SigningTarget`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | a close after a split vote | [`BallotEntry`], [`BallotProposal`] |
 //! | which outputs pay for a claim | [`Budget`], [`AdmissionStatement`], [`EndStatement`] |
+//! | a received payment | [`Receipt`], [`PartHolds`], [`Settlement`] |
 //! | a change of the roster | [`Seal`], [`Lineage`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
@@ -34,6 +35,7 @@ mod offer;
 mod overview;
 mod own_keys;
 mod point;
+mod preimage_record;
 mod quorum;
 mod receipt;
 mod refusal;
@@ -64,11 +66,13 @@ pub use epoch::{Epoch, SignedEpoch};
 pub use fee_lock::*;
 pub use fee_reserve::*;
 pub use invalid_request::InvalidRequest;
+pub use legacy::receipt::{LegacyReceipt, LegacyReceiptHeader, LegacyReceiptStage};
 pub use manifest::*;
 pub use message::*;
 pub use offer::*;
 pub use overview::*;
 pub use point::*;
+pub use preimage_record::*;
 pub use quorum::*;
 pub use receipt::*;
 pub use refusal::*;

@@ -120,18 +120,6 @@ pub(crate) fn check_step_above_budget(
     is_admitted.then_some(()).ok_or(Missing::Capacity.into())
 }
 
-/// Tells whether the channel of `state` may have receipts with `item_count` sources and ciphertexts
-/// while the usage is above the budget.
-pub(crate) fn admits_receipts_above_budget(
-    state: &SlotState,
-    item_count: usize,
-    validation_context: &ValidationContext,
-) -> bool {
-    estimate_list_bytes(state) + FULFILLMENT_BYTES * item_count <= ORDINARY_BYTES
-        && (state.channel.as_ref())
-            .is_some_and(|channel| check_funding(channel, validation_context).is_ok())
-}
-
 /// Tells whether `step` only takes a channel's ownership or cancels tickets, within sizes that
 /// `max_slot_count` bounds. A closed or unfunded channel needs such steps too.
 fn is_ticket_cleanup(step: &Step, parent: Option<&SlotState>, state: &SlotState) -> bool {

@@ -270,6 +270,8 @@ pub enum Operation {
     EndBudgets(Vec<crate::BudgetVotes>),
     /// Replaces [`crate::SlotState::fee_output_plan`], on [`crate::Limits::allowance_slot`].
     PublishFeeOutputPlan(Arc<crate::fee_outputs::FeeOutputPlan>),
+    /// Adds and removes the receipts of received payments, on [`crate::PAYMENT_SLOT`].
+    UpdateReceipts(crate::ReceiptUpdate),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

@@ -1,8 +1,7 @@
-"""The gateway claims a part of a refused payment if the caller checks the parts concurrently.
+"""The gateway claims a part of a refused payment if the caller repeats its call concurrently.
 
-One part is refused while the acceptance of the other is in flight. That part's peer is offline, so the caller cannot
-fail it. The sender then pays the whole invoice again, with one HTLC. A third part gets UNAVAILABLE before the refusal
-and is repeated after it, so one part lacks a verdict whichever concurrent call ends first.
+One part expires too soon. Two others have offline peers, so the caller cannot fail them. The sender then pays the
+whole invoice again, with one HTLC. A first call gets UNAVAILABLE, and two more are in flight when the quorum returns.
 --control: the calls are sequential.
 """
 
@@ -26,27 +25,26 @@ def check_parts():
             channel.commit_updates(PEER, build_addition(50_000_000, expiry))
         online.commit_updates(PEER, build_addition(100_000_000, cluster.get_height() + 15))
 
-        def request_allowance(channel):
-            return gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
+        parts = [(channel, 0) for channel in (offline, online, repeated)]
 
-        if IS_CONTROL:
-            require_true(request_allowance(repeated) == "OK", "expected OK before the refusal")
+        def settle_parts(_):
+            return gateway.settle_payment(*parts)
+
         with ThreadPoolExecutor(1 if IS_CONTROL else 2) as executor:
             # Without a quorum, neither call has a verdict before the other has arrived.
             cluster.signal_voters(range(3), signal.SIGSTOP)
             if not IS_CONTROL:
-                status, _ = gateway.call_once("RequestAllowance", slot=repeated.slot, htlc_id=0)
+                fields = [{"slot": channel.slot, "htlc_id": htlc_id} for channel, htlc_id in parts]
+                status, _ = gateway.call_once("SettlePayment", preimage=bytes(32), parts=fields)
                 require_true(status == "UNAVAILABLE", f"expected UNAVAILABLE without a quorum, got {status}")
-            results = executor.map(request_allowance, (offline, online))
+            results = executor.map(settle_parts, range(2))
             time.sleep(2)
             cluster.signal_voters(range(3), signal.SIGCONT)
             statuses = list(results)
-        statuses.append(request_allowance(repeated))
-        print(f"statuses: {statuses}")
-        require_true(statuses[1] == "FAILED_PRECONDITION", f"expected a refusal, got {statuses}")
+        require_true(statuses == ["FAILED_PRECONDITION"] * 2, f"expected two refusals, got {statuses}")
         online.commit_updates(NODE, {"fail": 0})
         online.commit_updates(PEER, build_addition(200_000_000, cluster.get_height() + 200))
-        online.call_slot("RequestAllowance", htlc_id=1)
+        require_true(gateway.settle_payment((online, 1)) == "OK", "the payment was refused")
         online.commit_updates(NODE, build_fulfillment(1))
         is_recorded = any(channel.call_slot("GetChannel").htlcs[0].recorded_preimage for channel in (offline, repeated))
         cluster.mine_blocks(expiry - 20 - cluster.get_height())

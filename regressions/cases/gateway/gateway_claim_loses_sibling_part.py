@@ -1,48 +1,29 @@
 """A gateway's payment has parts of 490,000 and 10,000 sat. Once it claims the small one, the large one must be claimed.
 
-The links fail during RecordPreimage, and the caller does not repeat it. The gateway later claims the small part from
-the peer's commitment, and is lost. The watchtower keeps running.
+The links fail once a voter has the receipt, and the caller does not repeat SettlePayment.
+The gateway later claims the small part from the peer's commitment, and is lost. The watchtower keeps running.
 --control: no link fails.
---stale-refusal: a third part was refused, and the receipt reaches all devices but device3. Devices 1 to 3 recover.
+--stale-refusal: a third HTLC was refused, and the receipt reaches all devices but device3. Devices 1 to 3 recover.
 """
 
-import socket
 import sys
-import threading
 import time
-from contextlib import suppress
 
 import multi_part_harness
 from checks import require_true
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
+from mark_harness import ResponseProxy
 from multi_part_harness import insert_proxies, restore_links
 from node_actions import get_funding_spend
 from node_harness import broadcast_peer_commitment, poll_until
 from onchain_harness import ClaimingChannel
 from peer import NODE, PEER, build_addition
-from receipt_harness import kill_watchtowers
+from receipt_harness import has_stored_receipt, kill_watchtowers
+from taproot import hash_bytes
 
 PREIMAGE = bytes(range(100, 132))
 HAS_STALE_REFUSAL = "--stale-refusal" in sys.argv
-
-
-class ResponseProxy(multi_part_harness.LinkProxy):
-    """Delays responses while `is_paused` is set, and discards requests while `is_cut` is set."""
-
-    is_paused = False
-
-    def copy_bytes(self, source, destination):
-        with suppress(OSError):
-            is_response = source.getpeername()[1] == self.port
-            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(65536):
-                while is_response and self.is_paused:
-                    time.sleep(0.005)
-                if is_response or not self.is_cut:
-                    destination.sendall(data)
-        with suppress(OSError):
-            destination.shutdown(socket.SHUT_RDWR)
 
 
 def approve_proposal(cluster, indexes, path):
@@ -93,20 +74,16 @@ def check_parts():
             time.sleep(1)
             proxies[3].is_cut = True
 
-        def cut_links():
-            for proxy in proxies:
-                proxy.is_cut = not IS_CONTROL
-            for proxy in proxies:
-                proxy.is_paused = False
+        def has_receipt(index):
+            return has_stored_receipt(cluster, index, hash_bytes(PREIMAGE))
 
-        if HAS_STALE_REFUSAL:
-            # The links fail after the voters have the receipt, and before the gateway sends the preimage.
-            for proxy in proxies:
-                proxy.is_paused = True
-            threading.Timer(0.25, cut_links).start()
-        else:
-            cut_links()
-        status, _ = gateway.call_once("RecordPreimage", slot=small.slot, htlc_id=0, preimage=PREIMAGE)
+        for index, proxy in enumerate([] if IS_CONTROL else proxies[:5]):
+            proxy.gate = lambda index=index: has_receipt(index)
+        parts = [{"slot": channel.slot, "htlc_id": 0} for channel in (large, small)]
+        status, _ = gateway.call_once("SettlePayment", preimage=PREIMAGE, parts=parts)
+        require_true(status == ("OK" if IS_CONTROL else "UNAVAILABLE"), f"unexpected status {status}")
+        for proxy in proxies:
+            proxy.is_cut, proxy.gate = not IS_CONTROL, None
         # The links stay down until the requests of that call have timed out.
         time.sleep(8)
         restore_links(proxies)
@@ -123,7 +100,7 @@ def check_parts():
         require_true(not get_funding_spend(large), "the large part's channel is already closed")
         broadcast_peer_commitment(large)
         is_claimed = mine_until_claimed(cluster, large, expiry - cluster.get_height())
-        return is_claimed, "a claim of the 490,000 sat part", f"{is_claimed=}, RecordPreimage {status}"
+        return is_claimed, "a claim of the 490,000 sat part", f"{is_claimed=}, SettlePayment {status}"
 
 
 run_check(check_parts)

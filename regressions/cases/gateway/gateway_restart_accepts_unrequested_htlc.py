@@ -1,4 +1,4 @@
-"""After a restart of the gateway, an HTLC that never passed RequestAllowance counts as a part of a payment.
+"""After a restart of the gateway, an HTLC that SettlePayment has not named counts as a part of a payment.
 
 The caller accepts the first HTLC, and intends to fail the second, which repeats its hash.
 --control: the gateway does not restart.
@@ -6,6 +6,7 @@ The caller accepts the first HTLC, and intends to fail the second, which repeats
 
 import time
 
+from checks import require_true
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from node_actions import get_funding_spend
@@ -23,7 +24,7 @@ def check_parts():
         if not IS_CONTROL:
             gateway.kill_process()
             cluster.start_gateway()
-        accepted.call_slot("RequestAllowance", htlc_id=0)
+        require_true(cluster.gateway.settle_payment((accepted, 0)) == "OK", "the payment was refused")
         accepted.commit_updates(NODE, build_fulfillment(0))
         is_recorded = bool(duplicate.call_slot("GetChannel").htlcs[0].recorded_preimage)
         # The second peer stays offline, so the caller cannot fail its HTLC.

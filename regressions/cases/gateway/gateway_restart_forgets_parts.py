@@ -1,8 +1,9 @@
-"""After a restart of the gateway, RecordPreimage for one part no longer records the preimage for the other.
+"""After a restart of the gateway, SettlePayment no longer records the preimage for both parts.
 
 --control: the gateway does not restart.
 """
 
+from checks import require_true
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import PEER, build_addition
@@ -19,7 +20,9 @@ def check_parts():
         if not IS_CONTROL:
             gateway.kill_process()
             cluster.start_gateway()
-        channels[0].call_slot("RecordPreimage", preimage=bytes(32), htlc_id=0)
+        require_true(
+            cluster.gateway.settle_payment(*((channel, 0) for channel in channels)) == "OK", "the payment was refused"
+        )
         recorded = [bool(channel.call_slot("GetChannel").htlcs[0].recorded_preimage) for channel in channels]
         return all(recorded), "recorded preimages [True, True]", recorded
 

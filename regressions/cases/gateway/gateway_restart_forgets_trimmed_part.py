@@ -1,8 +1,9 @@
-"""After a restart of the gateway, RecordPreimage for a part without an allowance records nothing for the other part.
+"""After a restart of the gateway, SettlePayment with a trimmed part records nothing for the other part.
 
 --control: the gateway does not restart.
 """
 
+from checks import require_true
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import PEER, build_addition
@@ -18,7 +19,9 @@ def check_parts():
         if not IS_CONTROL:
             gateway.kill_process()
             cluster.start_gateway()
-        channels[0].call_slot("RecordPreimage", preimage=bytes(32), htlc_id=0)
+        require_true(
+            cluster.gateway.settle_payment(*((channel, 0) for channel in channels)) == "OK", "the payment was refused"
+        )
         recorded = [bool(channel.call_slot("GetChannel").htlcs[0].recorded_preimage) for channel in channels]
         return all(recorded), "recorded preimages [True, True]", recorded
 

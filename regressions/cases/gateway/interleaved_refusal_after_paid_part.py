@@ -9,8 +9,6 @@ from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from node_actions import get_funding_spend
 from peer import NODE, PEER, build_addition, build_fulfillment
 
-EXPECTED_FAILURE = "got: preimage recorded False, closed before the expiry False"
-
 
 def check_parts():
     with run_gateway_cluster() as cluster:
@@ -18,8 +16,7 @@ def check_parts():
         paid, unrelated, small, large = (GatewayChannel(cluster) for _ in range(4))
         height = cluster.get_height()
         paid.commit_updates(PEER, build_addition(5_000_000, height + 200))
-        require_true(gateway.wait_for_verdict("RequestAllowance", slot=paid.slot, htlc_id=0) == "OK", "a refusal")
-        paid.call_slot("RecordPreimage", htlc_id=0, preimage=bytes(32))
+        require_true(gateway.settle_payment((paid, 0)) == "OK", "the payment was refused")
         gateway.kill_process()
         gateway = cluster.start_gateway()
         unrelated.commit_updates(PEER, build_addition(1_000_000, height + 15))
@@ -28,6 +25,7 @@ def check_parts():
         for channel in (large, small, unrelated) if IS_CONTROL else (large, unrelated, small):
             status = gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
             require_true((status == "OK") == (channel is not unrelated), f"unexpected status {status}")
+        require_true(gateway.settle_payment((small, 0), (large, 0)) == "OK", "the payment was refused")
         small.commit_updates(NODE, build_fulfillment(0))
         is_recorded = bool(large.call_slot("GetChannel").htlcs[0].recorded_preimage)
         gateway.kill_process()

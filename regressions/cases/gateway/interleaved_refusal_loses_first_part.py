@@ -11,8 +11,6 @@ from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from node_actions import get_funding_spend
 from peer import NODE, PEER, build_addition, build_fulfillment
 
-EXPECTED_FAILURE = "got: preimage recorded False, closed before the expiry False"
-
 
 def check_parts():
     with run_gateway_cluster() as cluster:
@@ -25,6 +23,7 @@ def check_parts():
         for channel in (large, small, unrelated) if IS_CONTROL else (large, unrelated, small):
             status = gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
             require_true((status == "OK") == (channel is not unrelated), f"unexpected status {status}")
+        require_true(gateway.settle_payment((small, 0), (large, 0)) == "OK", "the payment was refused")
         small.commit_updates(NODE, build_fulfillment(0))
         is_recorded = bool(large.call_slot("GetChannel").htlcs[0].recorded_preimage)
         gateway.kill_process()

@@ -22,6 +22,7 @@ def check_parts():
         for channel in (small, large, unrelated) if IS_CONTROL else (small, unrelated, large):
             status = gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
             require_true((status == "OK") == (channel is not unrelated), f"unexpected status {status}")
+        require_true(gateway.settle_payment((small, 0), (large, 0)) == "OK", "the payment was refused")
         small.commit_updates(NODE, build_fulfillment(0))
         is_recorded = bool(large.call_slot("GetChannel").htlcs[0].recorded_preimage)
         gateway.kill_process()

@@ -1,8 +1,8 @@
-"""The gateway crashes between the records of a refused part and of its sibling. A later payment claims the sibling.
+"""The gateway crashes while it refuses a payment with a part on a closing channel. A later payment claims the other.
 
-The voters get the first record, and their replies are lost. The caller repeats the call on a standby, and gets the
-refusal. The sibling's peer is offline, so the caller cannot fail it. The sender then pays the whole invoice again.
---control: the replies arrive, so the first gateway writes both records.
+The voters' replies are lost. The caller repeats the call on a standby, and gets the refusal. The other part's peer is
+offline, so the caller cannot fail it. The sender then pays the whole invoice again.
+--control: the replies arrive.
 """
 
 import socket
@@ -37,28 +37,30 @@ def check_parts():
         gateway = cluster.start_gateway()
         offline, closed, online = (GatewayChannel(cluster) for _ in range(3))
 
-        def request_allowance(channel):
-            return cluster.gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
+        def settle_payment(*channels):
+            return cluster.gateway.settle_payment(*((channel, 0) for channel in channels))
 
         expiry = cluster.get_height() + 200
         for channel in (offline, closed):
             channel.commit_updates(PEER, build_addition(100_000_000, expiry))
-        require_true(request_allowance(offline) == "OK", "the first part was refused")
-        # The refusal of a part on a closing channel needs no reply of a voter before its record.
+        offline.call_slot("RequestAllowance", htlc_id=0)
         closed.call_slot("ForceClose")
         for proxy in proxies.values():
             proxy.is_cut = not IS_CONTROL
-        status, _ = gateway.call_once("RequestAllowance", slot=closed.slot, htlc_id=0)
+        parts = [{"slot": channel.slot, "htlc_id": 0} for channel in (offline, closed)]
+        status, _ = gateway.call_once("SettlePayment", preimage=bytes(32), parts=parts)
         require_true(IS_CONTROL or status == "UNAVAILABLE", f"expected UNAVAILABLE without replies, got {status}")
         gateway.kill_process()
         cluster.start_gateway(standby_directory)
-        require_true(request_allowance(closed) == "FAILED_PRECONDITION", "the part of the closing channel has passed")
+        require_true(
+            settle_payment(offline, closed) == "FAILED_PRECONDITION", "the part of the closing channel has passed"
+        )
         online.commit_updates(PEER, build_addition(200_000_000, expiry))
-        require_true(request_allowance(online) == "OK", "the later payment was refused")
+        require_true(settle_payment(online) == "OK", "the later payment was refused")
         online.commit_updates(NODE, build_fulfillment(0))
-        actual = bool(offline.call_slot("GetChannel").htlcs[0].recorded_preimage), request_allowance(offline)
+        actual = bool(offline.call_slot("GetChannel").htlcs[0].recorded_preimage), settle_payment(offline, closed)
         expected = False, "FAILED_PRECONDITION"
-        return actual == expected, f"a preimage record and RequestAllowance for the first part {expected}", actual
+        return actual == expected, f"a preimage record of the first part and a repeated verdict {expected}", actual
 
 
 run_check(check_parts)

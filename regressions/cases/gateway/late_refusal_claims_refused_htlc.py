@@ -1,6 +1,6 @@
 """A refusal after a fulfillment makes the gateway record the preimage for the refused HTLC, and close its channel.
 
-A one-part payment passes RequestAllowance, and its fulfillment is signed. Before the peer answers, a second HTLC with
+A one-part payment is settled, and its fulfillment is signed. Before the peer answers, a second HTLC with
 that hash is refused on another channel. The caller fulfills nothing after that refusal. A part of an earlier,
 refused attempt also remains, because its peer is offline.
 --control: the first peer answers before the refusal.
@@ -20,8 +20,8 @@ def check_parts():
         offline, paying, duplicate = (GatewayChannel(cluster) for _ in range(3))
         height = cluster.get_height()
 
-        def require_verdict(channel, htlc_id, expected):
-            status = gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=htlc_id)
+        def require_verdict(expected, *parts):
+            status = gateway.settle_payment(*parts)
             require_true(status == expected, f"expected {expected}, got {status}")
 
         def has_record(channel):
@@ -29,16 +29,15 @@ def check_parts():
 
         offline.commit_updates(PEER, build_addition(100_000_000, height + 40))
         paying.commit_updates(PEER, build_addition(100_000_000, height + 15))
-        require_verdict(offline, 0, "OK")
-        require_verdict(paying, 0, "FAILED_PRECONDITION")
+        require_verdict("FAILED_PRECONDITION", (offline, 0), (paying, 0))
         paying.commit_updates(NODE, {"fail": 0})
         paying.commit_updates(PEER, build_addition(200_000_000, height + 200))
-        require_verdict(paying, 1, "OK")
+        require_verdict("OK", (paying, 1))
         paying.send_commitment(build_fulfillment(1))
         if IS_CONTROL:
             paying.finish_exchange()
         duplicate.commit_updates(PEER, build_addition(50_000_000, height + 15))
-        require_verdict(duplicate, 0, "FAILED_PRECONDITION")
+        require_verdict("FAILED_PRECONDITION", (duplicate, 0))
         paying.finish_exchange()
         results = {"duplicate recorded": has_record(duplicate), "earlier part recorded": has_record(offline)}
         cluster.mine_blocks(1)

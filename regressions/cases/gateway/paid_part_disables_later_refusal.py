@@ -1,9 +1,9 @@
 """A paid part that is still live keeps a refusal from ending a later attempt, whose passed part is then claimed.
 
-The caller records the preimage of a one-part payment whose peer is offline, and the gateway restarts. A second attempt
+The caller settles a one-part payment whose peer is offline, and the gateway restarts. A second attempt
 has a part that passes and one that is refused. The former's peer is offline too. A third attempt is fulfilled.
 --control: no restart.
---repeat: no restart, but the caller repeats RequestAllowance for the paid part.
+--repeat: no restart, but the caller repeats SettlePayment for the paid part.
 """
 
 import sys
@@ -21,25 +21,24 @@ def check_parts():
         paid, passed, online = (GatewayChannel(cluster) for _ in range(3))
         height = cluster.get_height()
 
-        def request_allowance(channel, htlc_id=0):
-            return cluster.gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=htlc_id)
+        def settle_payment(*channels, htlc_id=0):
+            return cluster.gateway.settle_payment(*((channel, htlc_id) for channel in channels))
 
         paid.commit_updates(PEER, build_addition(200_000_000, height + 200))
-        require_true(request_allowance(paid) == "OK", "the first payment was refused")
-        paid.call_slot("RecordPreimage", htlc_id=0, preimage=bytes(32))
+        require_true(settle_payment(paid) == "OK", "the first payment was refused")
         if "--repeat" in sys.argv:
-            require_true(request_allowance(paid) == "OK", "the repeated call was refused")
+            require_true(settle_payment(paid) == "OK", "the repeated call was refused")
         elif not IS_CONTROL:
             cluster.gateway.kill_process()
             cluster.start_gateway()
         passed.commit_updates(PEER, build_addition(100_000_000, height + 40))
         online.commit_updates(PEER, build_addition(100_000_000, height + 15))
-        statuses = [request_allowance(channel) for channel in (passed, online)]
-        require_true(statuses == ["OK", "FAILED_PRECONDITION"], f"unexpected statuses {statuses}")
+        status = settle_payment(passed, online)
+        require_true(status == "FAILED_PRECONDITION", f"expected a refusal, got {status}")
         online.commit_updates(NODE, {"fail": 0})
-        status = request_allowance(passed)
+        status = settle_payment(passed, online)
         online.commit_updates(PEER, build_addition(200_000_000, height + 200))
-        require_true(request_allowance(online, 1) == "OK", "the third attempt was refused")
+        require_true(settle_payment(online, htlc_id=1) == "OK", "the third attempt was refused")
         online.commit_updates(NODE, build_fulfillment(1))
         is_recorded = bool(passed.call_slot("GetChannel").htlcs[0].recorded_preimage)
         cluster.mine_blocks(20)

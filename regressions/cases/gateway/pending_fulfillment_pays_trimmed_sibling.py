@@ -2,7 +2,10 @@
 
 The other part has no output. An expired HTLC with another hash causes the close.
 --control: the step fulfills both parts.
+--fail: the step also fails the other part.
 """
+
+import sys
 
 from checks import require_true, wait_until
 from gateway_channel import GatewayChannel
@@ -22,7 +25,8 @@ def check_events():
             channel.commit_updates(
                 NODE, build_addition(amount_sat * 1000, expiry, preimage, kind="ALLOWANCE", ticket=ticket)
             )
-        commitment = channel.build_peer_commitment(*map(build_fulfillment, (0, 1) if IS_CONTROL else (1,)))
+        first_updates = [build_fulfillment(0)] if IS_CONTROL else [{"fail": 0}] if "--fail" in sys.argv else []
+        commitment = channel.build_peer_commitment(*first_updates, build_fulfillment(1))
         number = commitment["commitment_number"]
         # Four votes certify nothing, and keep every close quorum from signing the older commitment.
         for proxy in proxies[:3]:

@@ -1,4 +1,4 @@
-"""A repeated RequestAllowance for a paid part keeps a refusal from ending a later attempt."""
+"""A repeated SettlePayment for a paid part keeps a refusal from ending a later attempt."""
 
 import runpy
 import sys

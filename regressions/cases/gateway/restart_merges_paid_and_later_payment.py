@@ -18,21 +18,21 @@ def check_parts():
         paid, passed, refused = (GatewayChannel(cluster) for _ in range(3))
         height = cluster.get_height()
 
-        def request_allowance(channel):
-            return cluster.gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
+        def settle_payment(*channels, htlc_id=0):
+            return cluster.gateway.settle_payment(*((channel, htlc_id) for channel in channels))
 
         paid.commit_updates(PEER, build_addition(200_000_000, height + 200))
-        require_true(request_allowance(paid) == "OK", "the first payment was refused")
+        require_true(settle_payment(paid) == "OK", "the first payment was refused")
         paid.send_commitment(build_fulfillment(0))
         if not IS_CONTROL:
             cluster.gateway.kill_process()
             cluster.start_gateway()
         passed.commit_updates(PEER, build_addition(100_000_000, height + 40))
         refused.commit_updates(PEER, build_addition(100_000_000, height + 15))
-        statuses = [request_allowance(channel) for channel in (passed, refused)]
-        require_true(statuses == ["OK", "FAILED_PRECONDITION"], f"unexpected statuses {statuses}")
+        status = settle_payment(passed, refused)
+        require_true(status == "FAILED_PRECONDITION", f"expected a refusal, got {status}")
         refused.commit_updates(NODE, {"fail": 0})
-        status = request_allowance(passed)
+        status = settle_payment(passed, refused)
         paid.finish_exchange()
         is_recorded = bool(passed.call_slot("GetChannel").htlcs[0].recorded_preimage)
         cluster.mine_blocks(20)

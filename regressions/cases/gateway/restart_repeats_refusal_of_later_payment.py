@@ -1,4 +1,4 @@
-"""After a failover, a repeated RequestAllowance for a refused part ends a later payment.
+"""After a failover, a repeated SettlePayment for a refused part ends a later payment.
 
 The part was refused before any other had passed. It stays because its peer is offline.
 --control: no failover.
@@ -15,19 +15,19 @@ def check_parts():
         cluster.start_gateway()
         expiring, online = GatewayChannel(cluster), GatewayChannel(cluster)
 
-        def request_allowance(channel):
-            return cluster.gateway.wait_for_verdict("RequestAllowance", slot=channel.slot, htlc_id=0)
+        def settle_payment(channel):
+            return cluster.gateway.settle_payment((channel, 0))
 
         height = cluster.get_height()
         expiring.commit_updates(PEER, build_addition(100_000_000, height + 15))
-        require_true(request_allowance(expiring) == "FAILED_PRECONDITION", "the expiring part has passed")
+        require_true(settle_payment(expiring) == "FAILED_PRECONDITION", "the expiring part has passed")
         online.commit_updates(PEER, build_addition(200_000_000, height + 200))
-        require_true(request_allowance(online) == "OK", "the later payment was refused")
+        require_true(settle_payment(online) == "OK", "the later payment was refused")
         if not IS_CONTROL:
             cluster.gateway.kill_process()
             cluster.start_gateway(cluster.copy_node_directory("standby"))
         statuses, expected = (
-            [request_allowance(channel) for channel in (expiring, online)],
+            [settle_payment(channel) for channel in (expiring, online)],
             ["FAILED_PRECONDITION", "OK"],
         )
         return statuses == expected, expected, statuses

@@ -23,6 +23,7 @@ def check_parts():
         if not IS_CONTROL:
             status = gateway.wait_for_verdict("RequestAllowance", slot=unrelated.slot, htlc_id=0)
             require_true(status == "FAILED_PRECONDITION", f"expected a refusal, got {status}")
+        require_true(gateway.settle_payment((small, 0), (large, 0)) == "OK", "the payment was refused")
         small.commit_updates(NODE, build_fulfillment(0))
         is_recorded = bool(large.call_slot("GetChannel").htlcs[0].recorded_preimage)
         gateway.kill_process()

@@ -1,6 +1,7 @@
-"""A watchtower that is added after the release of a receipt claims none of its parts.
+"""A watchtower that is added after the decision on a payment claims none of its parts.
 
-Both peers are offline. The operator replaces the lost watchtower, and the node is lost afterwards.
+Both peers are offline. The operator replaces the lost watchtower, and the node is lost once it has published the
+receipt, which the added watchtower cannot decrypt.
 --control: the node restarts after the amendment.
 """
 
@@ -9,7 +10,15 @@ import signal
 
 from node_harness import poll_until, run_scenario
 from peer import PEER
-from receipt_harness import DEVICE_COUNT, interrupt_release, kill_watchtowers, mine_until_revealed, read_files
+from receipt_harness import (
+    DEVICE_COUNT,
+    find_preimage,
+    interrupt_release,
+    kill_watchtowers,
+    mine_until_revealed,
+    read_files,
+    resume_release,
+)
 
 EXPIRY_BLOCKS, CLOSE_MARGIN_BLOCKS = 24, 13
 
@@ -30,16 +39,14 @@ def check_invoice(cluster, is_control):
     cluster.run_command("setup", "join", "--dir", directory, *options)
     proposal = cluster.approve_act("watchtowers", "--add", exchange / "watchtower1.identity")
     cluster.run_command("approval", "submit", "--dir", device, proposal)
+    resume_release(cluster)
     if is_control:
         cluster.stop_last_process()
         cluster.start_process("node", "--dir", cluster.node_directory)
 
-    # The end of a `ReceiptHeader`, and ciphertexts for the node, the added watchtower and the earlier ones.
-    payment_hash = large.peer.parties[PEER].updates[0]["add"]["payment_hash"]
-    key_count = 2 + len(list(cluster.directory.glob("watchtower*/")))
-    pattern = re.compile(re.escape(payment_hash) + b"\x02\0\0\0.{28}" + key_count.to_bytes(4, "little"), re.DOTALL)
+    preimage = find_preimage(cluster, large.peer.parties[PEER].updates[0]["add"]["payment_hash"])
     paths = [cluster.directory / f"device{index}/data" for index in range(DEVICE_COUNT)]
-    print("encrypted again:", poll_until(lambda: all(pattern.search(read_files(path)) for path in paths), 40))
+    print("published:", poll_until(lambda: all(preimage in read_files(path) for path in paths), 40))
     cluster.stop_last_process(signal.SIGKILL)
     cluster.start_process("watchtower", "--dir", directory)
     cluster.call_ledger("simmine", EXPIRY_BLOCKS - CLOSE_MARGIN_BLOCKS)

@@ -1,6 +1,6 @@
 """`node/released_receipt_outlives_part`, but the blocks arrive one at a time.
 
-At 19 blocks before the expiry, the node sends the plain preimage to four reachable voters, although it has no quorum.
+The node must not send the plain preimage to four reachable voters, on which it cannot store the certificate.
 --control: all blocks arrive at once, as in the existing case.
 """
 
@@ -11,7 +11,15 @@ from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import settle_part
 from node_harness import pause_voters, run_scenario
 from peer import PEER
-from receipt_harness import find_preimage, interrupt_release, read_files
+from receipt_harness import (
+    find_preimage,
+    get_expiry,
+    interrupt_release,
+    mine_to_height,
+    read_files,
+    resume_release,
+    resume_watchtowers,
+)
 
 EXPIRY_BLOCKS = 24
 
@@ -29,13 +37,16 @@ def check_invoice(cluster, is_control):
         return [index for index in range(5) if preimage in read_files(cluster.directory / f"device{index}/data")]
 
     with pause_voters(cluster):
-        time.sleep(8)
-        print("devices with the preimage, 8 s into the outage:", list_holders())
+        # The attempt that stored the certificate before the outage waits 10 s for the ledger.
+        time.sleep(11)
+        resume_release(cluster)
+        resume_watchtowers(cluster)
         for block_count in [EXPIRY_BLOCKS] if is_control else [1] * EXPIRY_BLOCKS:
             cluster.call_ledger("simmine", block_count)
             time.sleep(0.7)
-        print("devices with the preimage at the expiry:", list_holders())
+        require_true(not list_holders(), f"expected no device with the preimage, got {list_holders()}")
         confirm_htlc_timeout(large)
+    mine_to_height(cluster, get_expiry(small) - 1)
     cluster.wait_until_node_is_ready()
     removal = settle_part(small, 60)
     require_true(removal, "the small part is unsettled")

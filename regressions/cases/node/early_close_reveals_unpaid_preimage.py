@@ -1,4 +1,4 @@
-"""The node reveals a preimage for a 10,000 sat part, after the 490,000 sat part has timed out on the ledger.
+"""The node fulfills a 10,000 sat part whose preimage has left, after the 490,000 sat part has timed out on the ledger.
 
 Devices 0 to 2 get the preimage before the node crashes. The payer's close confirms one block before the large part's
 expiry. No node or watchtower runs until its timeout is confirmed.
@@ -22,11 +22,10 @@ def check_invoice(cluster, is_control):
     expiry = large.peer.parties[PEER].updates[0]["add"]["cltv_expiry"]
     mine_to_height(cluster, expiry if is_control else expiry - 2)
     confirm_htlc_timeout(large)
-    mine_to_height(cluster, small.peer.parties[PEER].updates[0]["add"]["cltv_expiry"] - 1)
     restore_links(proxies)
     cluster.spawn_node()
     removal = settle_part(small, 60)
-    return None if removal == "fail" else f"expected fail for the 10,000 sat part, got {removal}"
+    return None if removal == "fulfill" else f"expected fulfill for the 10,000 sat part, got {removal}"
 
 
 run_scenario(check_invoice)

@@ -1,8 +1,8 @@
-"""A node with a replaced key fails one part of a released receipt, although a watchtower can claim the other.
+"""A node with a replaced key fails one part of a certified receipt, although a watchtower can claim the other.
 
 The node crashes while only device0 has the preimage. The operator replaces the node's key, and starts the new node
 while device0 is paused. That device resumes after the peer of the large part has reconnected.
---control: no voter gets the preimage, and both parts must fail at the failure height.
+--control: no voter gets the preimage, and each part must fail one block before its expiry.
 """
 
 import re
@@ -11,9 +11,9 @@ import signal
 from multi_part_harness import pause_processes, restore_links, settle_part
 from node_harness import pause_voters, run_scenario
 from ports import reserve_port
-from receipt_harness import interrupt_release, kill_watchtowers, mine_to_height
+from receipt_harness import get_expiry, interrupt_release, kill_watchtowers, mine_to_height
 
-EXPIRY_BLOCKS, FAILURE_MARGIN_BLOCKS = 40, 4
+EXPIRY_BLOCKS = 40
 
 
 def replace_node_key(cluster):
@@ -48,7 +48,9 @@ def check_invoice(cluster, is_control):
         if removal := settle_part(large, 6):
             return f"expected a pending large part while a watchtower can disclose the receipt, got {removal}"
     if is_control:
-        mine_to_height(cluster, cluster.get_height() + EXPIRY_BLOCKS - FAILURE_MARGIN_BLOCKS)
+        mine_to_height(cluster, get_expiry(large) - 1)
+        settle_part(large, 60)
+        mine_to_height(cluster, get_expiry(small) - 1)
     # A read takes the first five responses, so two other voters pause to make it include device0.
     else:
         mine_to_height(cluster, cluster.get_height())

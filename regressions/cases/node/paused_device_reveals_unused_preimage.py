@@ -1,5 +1,6 @@
-"""Without witnesses and with one device down, a watchtower reveals an unused preimage after the other part's timeout.
+"""Without witnesses and with one device down, a watchtower claims a part after the other part's timeout.
 
+Every voter has the preimage, so it has left.
 --control: no device is paused.
 """
 
@@ -8,8 +9,6 @@ from mark_harness import get_addition, interrupt_mark, is_claim_broadcast, omit_
 from multi_part_harness import pause_processes
 from node_harness import broadcast_peer_commitment, poll_until, run_scenario
 from receipt_harness import mine_to_height
-
-EXPECTED_FAILURE = "expected no claim of the 10,000 sat part, got one"
 
 
 def check_invoice(cluster, is_control):
@@ -21,7 +20,7 @@ def check_invoice(cluster, is_control):
     with pause_processes([] if is_control else cluster.voter_pids[4:5]):
         start_watchtower(cluster)
         is_revealed = poll_until(lambda: is_claim_broadcast(small, preimage), 40)
-    return "expected no claim of the 10,000 sat part, got one" if is_revealed else None
+    return None if is_revealed else "expected a claim of the 10,000 sat part, got none"
 
 
 omit_witnesses()

@@ -1,7 +1,7 @@
-"""A recovery reveals a minority's preimage one block before the large part's expiry, although a claim takes two.
+"""A recovery claims the small part with a minority's preimage, although the large part expires in one block.
 
 Only device0 gets the preimage, and the node is lost.
---control: the recovery starts two blocks before that expiry, and must claim.
+--control: the recovery starts two blocks before that expiry.
 """
 
 import signal
@@ -19,8 +19,7 @@ def check_recovery(cluster, is_control):
     restore_links(proxies)
     mine_to_height(cluster, cluster.get_height() + EXPIRY_BLOCKS - (2 if is_control else 1))
     start_recovery(cluster)
-    is_revealed = mine_until_revealed(small, 60 if is_control else 8)
-    return None if is_revealed == is_control else f"expected a claim of the small part: {is_control}, got {is_revealed}"
+    return None if mine_until_revealed(small, 60) else "expected a claim of the small part, got none"
 
 
 run_scenario(check_recovery)

@@ -1,4 +1,4 @@
-"""A `recover wait` that began in time must not reveal a preimage for a small part after the large part has timed out.
+"""A `recover wait` that began in time claims the small part with a preimage that has left, after the other's timeout.
 
 Only device0 gets the preimage before the node is lost. --control: `wait` begins after that timeout.
 """
@@ -8,6 +8,7 @@ import time
 
 from checks import wait_until
 from htlc_timeout import confirm_htlc_timeout
+from multi_part_harness import pause_processes
 from node_actions import get_funding_spend
 from node_harness import broadcast_peer_commitment, poll_until, run_scenario
 from onchain_harness import ClaimingChannel
@@ -36,7 +37,9 @@ def check_recovery(cluster, is_control):
     if not is_control:
         start_recovery(cluster)
     cluster.call_ledger("simmine", EXPIRY_BLOCKS)
-    confirm_htlc_timeout(large)
+    # The recovery would otherwise race with the peer for the large part.
+    with pause_processes([] if is_control else [cluster.processes[-1].pid]):
+        confirm_htlc_timeout(large)
     if is_control:
         start_recovery(cluster)
     time.sleep(2)
@@ -46,9 +49,9 @@ def check_recovery(cluster, is_control):
     txid, (htlc,) = ClaimingChannel.list_htlc_outputs(small, PEER, 1)
     for _ in range(3):
         cluster.call_ledger("simmine", 1)
-        if poll_until(lambda: cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}"), 3):
-            return "expected no claim of the 10,000 sat part after the timeout of the 490,000 sat part, got one"
-    return None
+        if poll_until(lambda: cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}"), 15):
+            return None
+    return "expected a claim of the 10,000 sat part after the timeout of the 490,000 sat part, got none"
 
 
 run_scenario(check_recovery)

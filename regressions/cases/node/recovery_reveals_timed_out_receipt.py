@@ -1,7 +1,7 @@
-"""A recovery reveals an invoice's preimage for its small part, after the large part has timed out on the ledger.
+"""A recovery claims an invoice's small part with a preimage that has left, after the large part has timed out.
 
-Only device0 gets the release, and the node is lost. All seven voters are reachable during the recovery.
---control: no voter gets the release.
+Only device0 gets the preimage, and the node is lost. All seven voters are reachable during the recovery.
+--control: no voter gets the preimage, so nothing may be claimed.
 """
 
 import os
@@ -10,11 +10,8 @@ import signal
 from checks import wait_until
 from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import list_watchtower_pids, restore_links
-from node_actions import get_funding_spend
-from node_harness import poll_until, run_scenario
-from onchain_harness import ClaimingChannel
-from peer import NODE, PEER
-from receipt_harness import find_preimage, interrupt_release
+from node_harness import run_scenario
+from receipt_harness import interrupt_release, mine_until_revealed
 
 DESTINATION = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
@@ -48,7 +45,6 @@ def check_recovery(cluster, is_control):
     large, small, proxies = interrupt_release(cluster, AMOUNTS_MSAT, EXPIRY_BLOCKS, *voter_counts, kill_watchtowers)
     cluster.stop_last_process(signal.SIGKILL)
     restore_links(proxies)
-    preimage = find_preimage(cluster, large.peer.parties[PEER].updates[0]["add"]["payment_hash"])
     cluster.call_ledger("simmine", EXPIRY_BLOCKS)
     confirm_htlc_timeout(large)
 
@@ -57,22 +53,8 @@ def check_recovery(cluster, is_control):
 
     wait_until(lambda: list_voter_heights() == {cluster.get_height()}, "current ledger views")
     start_recovery(cluster)
-    # Without the preimage a close rescues nothing, so no commitment is broadcast.
-    if not poll_until(lambda: get_funding_spend(small), 60):
-        return None
-    txid, (htlc,) = ClaimingChannel.list_htlc_outputs(small, NODE, 1)
-
-    def get_claim():
-        return cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}")
-
-    for _ in range(3):
-        cluster.call_ledger("simmine", 1)
-        if poll_until(get_claim, 8) and preimage.hex() in cluster.call_ledger("getrawtransaction", get_claim()["txid"]):
-            return (
-                f"expected the preimage only for the invoice's {sum(AMOUNTS_MSAT)} msat, "
-                f"got it in the claim of the {AMOUNTS_MSAT[1]} msat part, after the other part timed out"
-            )
-    return None
+    is_revealed = mine_until_revealed(small, 20 if is_control else 60)
+    return None if is_revealed != is_control else f"expected a claim of 10,000 sat: {not is_control}, got {is_revealed}"
 
 
 run_scenario(check_recovery)

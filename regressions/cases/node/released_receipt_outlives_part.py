@@ -1,6 +1,6 @@
-"""The node reveals the preimage of a released receipt after its larger part has timed out on the ledger.
+"""The node reveals the preimage of a certified receipt after its larger part has timed out on the ledger.
 
-Both peers are offline at the release. No close quorum exists from then until the large part has timed out.
+Both peers are offline at the decision. No close quorum exists from then until the large part has timed out.
 --control: the voters return before any block is mined.
 """
 
@@ -8,7 +8,7 @@ from checks import require_true
 from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import settle_part
 from node_harness import pause_voters, run_scenario
-from receipt_harness import interrupt_release
+from receipt_harness import get_expiry, interrupt_release, mine_to_height, resume_release, resume_watchtowers
 
 EXPIRY_BLOCKS = 24
 
@@ -24,6 +24,10 @@ def check_invoice(cluster, is_control):
         if not is_control:
             cluster.call_ledger("simmine", EXPIRY_BLOCKS)
             confirm_htlc_timeout(large)
+    resume_release(cluster)
+    resume_watchtowers(cluster)
+    if not is_control:
+        mine_to_height(cluster, get_expiry(small) - 1)
     cluster.wait_until_node_is_ready()
     removal = settle_part(small, 60)
     require_true(removal, "the small part is unsettled")

@@ -1,7 +1,8 @@
 """The node fails a 490,000 sat part after a watchtower has claimed the 10,000 sat part.
 
-The node crashes when only device 0 has the use mark. The payer closes the small part in time. The node returns at that
-part's expiry while the payer is offline and device 0 is paused. Then device 0 resumes and a watchtower starts.
+The node crashes when only device 0 has its requests after the preimage. The payer closes the small part in time. The
+node returns at that part's expiry while the payer is offline and device 0 is paused. Then device 0 resumes and a
+watchtower starts.
 --control: no device is paused.
 --confirm: the claim confirms before the payer reconnects.
 """

@@ -1,7 +1,7 @@
 """Without witnesses, the node fails a 490,000 sat part after a watchtower has claimed the 10,000 sat part.
 
-The node crashes before any use mark. The payer closes the small part's channel in time. The node returns at that part's
-expiry while the payer is offline. Device 4 is then paused while a watchtower starts.
+The node crashes once every voter has the preimage. The payer closes the small part's channel in time. The node returns
+at that part's expiry while the payer is offline. Device 4 is then paused while a watchtower starts.
 --control: no device is paused.
 --confirm: the claim confirms before the payer reconnects.
 """

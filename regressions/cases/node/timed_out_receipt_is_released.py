@@ -1,8 +1,8 @@
-"""The node reveals an invoice's preimage after its receipt, and the larger part, have timed out.
+"""The node fulfills an invoice's small part with a preimage that has left, after the larger part has timed out.
 
-Both witnesses miss the receipt. Only device0 gets the release, and then that device and the node are unreachable until
+Both witnesses miss the receipt. Only device0 gets the preimage, and then that device and the node are unreachable until
 the large part has timed out on the ledger. The watchtower, which would claim both parts, is paused meanwhile.
---control: the witnesses get the receipt, or without witnesses, no voter gets the release.
+--control: no voter gets the preimage, so the small part must fail one block before its expiry.
 --no-witnesses: the cluster has five voters, which all get the receipt.
 """
 
@@ -16,8 +16,7 @@ from cluster import Cluster
 from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import list_watchtower_pids, pause_processes, restore_links, settle_part
 from node_harness import pause_voters, poll_until, run_scenario
-from receipt_harness import interrupt_release
-from wire_setup import get_summary
+from receipt_harness import get_expiry, interrupt_release, mine_to_height
 
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
 EXPIRY_BLOCKS = 24
@@ -35,7 +34,7 @@ def list_voter_heights(cluster):
 
 
 def check_invoice(cluster, is_control):
-    voter_counts = (5, 1) if not is_control else (7, 1) if HAS_WITNESSES else (5, 0)
+    voter_counts = 5, 0 if is_control else 1
     watchtower_pause = ExitStack()
 
     # A watchtower's poll would copy the record of device0 to the other voters.
@@ -57,14 +56,10 @@ def check_invoice(cluster, is_control):
     time.sleep(15)
     restore_links(proxies)
     cluster.wait_until_node_is_ready()
-    removal = settle_part(small, 60)
-    require_true(removal, "the small part is unsettled")
-    if removal == "fail":
-        return None
-    return (
-        f"expected the preimage only for the invoice's {sum(AMOUNTS_MSAT)} msat, got it for "
-        f"{get_summary(small)['local_balance_msat']} msat, 6 blocks after the other part timed out on the ledger"
-    )
+    if is_control:
+        mine_to_height(cluster, get_expiry(small) - 1, len(proxies))
+    removal, expected = settle_part(small, 60), "fail" if is_control else "fulfill"
+    return None if removal == expected else f"expected {expected} for the 10,000 sat part, got {removal}"
 
 
 if not HAS_WITNESSES:

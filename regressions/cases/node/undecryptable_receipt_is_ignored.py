@@ -1,4 +1,4 @@
-"""A watchtower that cannot decrypt a receipt uses a minority's record, after the large part has timed out.
+"""A watchtower that cannot decrypt a receipt must use a minority's record, also after the large part has timed out.
 
 Only device0 gets the preimage, and the host of the node and the watchtower is lost. After the large part's timeout, the
 operator adds a new watchtower by docs/operations.md.
@@ -13,12 +13,9 @@ import sys
 from checks import wait_until
 from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import list_watchtower_pids, restore_links
-from node_actions import get_funding_spend
-from node_harness import poll_until, run_scenario
-from onchain_harness import ClaimingChannel
-from peer import NODE, PEER
+from node_harness import run_scenario
 from processes import kill_and_wait
-from receipt_harness import find_preimage, interrupt_release
+from receipt_harness import interrupt_release, mine_until_revealed
 
 LARGE_EXPIRY_BLOCKS, SMALL_EXPIRY_BLOCKS = 24, 200
 
@@ -47,7 +44,6 @@ def check_invoice(cluster, is_control):
     large, small, proxies = interrupt_release(cluster, amounts_msat, LARGE_EXPIRY_BLOCKS, 7, 1, kill_watchtowers)
     cluster.stop_last_process(signal.SIGKILL)
     restore_links(proxies)
-    preimage = find_preimage(cluster, large.peer.parties[PEER].updates[0]["add"]["payment_hash"])
     close_height = cluster.get_height() + SMALL_EXPIRY_BLOCKS - 13
     cluster.call_ledger("simmine", LARGE_EXPIRY_BLOCKS)
     confirm_htlc_timeout(large)
@@ -61,20 +57,12 @@ def check_invoice(cluster, is_control):
     elif not is_control:
         directory, identity_path = create_coordinator(cluster, "watchtower1")
         submit_act("watchtowers", "--add", identity_path)
+    # Every close quorum now includes device0.
+    for pid in cluster.voter_pids[5:]:
+        kill_and_wait(pid)
     cluster.start_process("watchtower", "--dir", directory)
     cluster.call_ledger("simmine", close_height - cluster.get_height())
-    if not poll_until(lambda: get_funding_spend(small), 40):
-        return None
-    txid, (htlc,) = ClaimingChannel.list_htlc_outputs(small, NODE, 1)
-
-    def get_claim():
-        return cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}")
-
-    for _ in range(4):
-        cluster.call_ledger("simmine", 1)
-        if poll_until(get_claim, 8) and preimage.hex() in cluster.call_ledger("getrawtransaction", get_claim()["txid"]):
-            return "expected no preimage after the 490,000 sat part timed out, got it in the claim of 10,000 sat"
-    return None
+    return None if mine_until_revealed(small, 60) else "expected a claim of the 10,000 sat part, got none"
 
 
 run_scenario(check_invoice)

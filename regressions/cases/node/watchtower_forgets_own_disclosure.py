@@ -1,6 +1,6 @@
 """Without witnesses, a restarted watchtower does not claim the large part after it has claimed the small one.
 
-The node is lost and both peers are offline. Devices 3 and 4 are down while the watchtower discloses the preimage and
+The node is lost and both peers are offline. Devices 3 and 4 are down while the watchtower publishes the preimage and
 claims the small part. They return, and later device0 crashes and the watchtower restarts.
 --control: device0 does not crash.
 """
@@ -15,7 +15,7 @@ from node_harness import poll_until, run_scenario
 from onchain_harness import ClaimingChannel
 from peer import NODE
 from processes import kill_and_wait
-from receipt_harness import interrupt_release
+from receipt_harness import interrupt_release, resume_watchtowers
 
 SMALL_EXPIRY_BLOCKS, LARGE_EXPIRY_BLOCKS = 24, 200
 start_process = Cluster.start_process
@@ -46,6 +46,7 @@ def check_invoice(cluster, is_control):
     cluster.stop_last_process(signal.SIGKILL)
     for pid in cluster.voter_pids[3:]:
         kill_and_wait(pid)
+    resume_watchtowers(cluster)
     require_true(mine_until_claimed(small, height + SMALL_EXPIRY_BLOCKS), "the small part is not claimed")
     for index in (3, 4):
         cluster.start_process("voter", "--dir", cluster.directory / f"device{index}")

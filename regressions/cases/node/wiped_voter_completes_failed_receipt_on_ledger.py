@@ -1,4 +1,4 @@
-"""The case wiped_voter_completes_failed_receipt with --ledger: a claim must not reveal the preimage either."""
+"""The case wiped_voter_completes_failed_receipt with --ledger: the small part must be claimed on the ledger."""
 
 import runpy
 import sys

@@ -7,7 +7,7 @@ use bitcoin::Transaction;
 use lnquorum_client::{Client, ClosedRecords, SignedClose};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
-use lnquorum_protocol::spend::{Purpose, SpendRequest};
+use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
     CloseAuthority, CloseCertificate, Cluster, Limits, LocalCommitment, Slot, VoterIndex,
 };
@@ -49,14 +49,7 @@ impl Backend for RecoveryBackend {
     }
 
     async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError> {
-        let transaction = self.client.sign_spend(request.clone()).await?;
-        // A missing mark must not delay the claim any further.
-        if let Purpose::Claims(claims) = &request.purpose
-            && let Err(error) = (self.client.mark_recovery_claim(claims.slot, &claims.inputs)).await
-        {
-            tracing::warn!(slot = claims.slot, %error, "cannot store the use mark of a claim");
-        }
-        Ok(transaction)
+        Ok(self.client.sign_spend(request).await?)
     }
 
     async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError> {

@@ -12,7 +12,6 @@ mod openings;
 mod payment_keys;
 mod payouts;
 mod pending_holds;
-mod receipts;
 mod start;
 mod sweep;
 

@@ -126,8 +126,6 @@ impl Recovery {
             self.follower.clone(),
             OnChainConfig::for_recovery(),
         );
-        let sources = self.client.list_receipt_sources(self.devices.len()).await;
-        onchain.set_receipt_sources(sources.map_err(convert_client_error)?);
         // All records come first, because one channel's record has the preimages for another.
         onchain.update_records(
             self.records
@@ -136,12 +134,8 @@ impl Recovery {
                 .filter_map(|record| convert_record(record, false)),
         );
 
-        let listing = (self
-            .client
-            .list_recovery_preimages(self.devices.len())
-            .await)
-            .map_err(convert_client_error)?;
-        for (slot, preimages) in listing.list_preimages() {
+        let recorded = self.client.list_preimages_from(self.devices.len()).await;
+        for (slot, preimages) in recorded.map_err(convert_client_error)? {
             for item in preimages {
                 onchain.add_preimage(slot, item.htlc_id, item.preimage);
             }
@@ -155,9 +149,7 @@ impl Recovery {
         let mut unrequested = commitments;
         let (mut account_outpoints, mut payout_errors) = (BTreeSet::new(), BTreeSet::new());
         let mut irreplaceable_txids = BTreeSet::new();
-        let mut receipts = listing.into();
         loop {
-            self.claim_receipts(&onchain, &mut receipts);
             account_outpoints.extend(self.list_account_outpoints());
             self.request_closes(&onchain, &mut unrequested);
             // Before the progress, so that a close between the two readings cannot hide a planned channel.

@@ -261,9 +261,6 @@ impl Client {
                 self.read_record(slot).await?;
             }
         }
-        if let Purpose::Claims(claims) = &request.purpose {
-            self.send_unrecorded_preimages(&claims.inputs);
-        }
         let subject = SigningTarget::Spend(Box::new(request.clone()));
         let is_funding = matches!(request.purpose, Purpose::Funding(_));
         let prepare = move |client: &Self| {

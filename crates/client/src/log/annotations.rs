@@ -34,4 +34,13 @@ impl Client {
         let (_, note) = entry.data.lock().note.clone()?;
         Some(note)
     }
+
+    /// Tells whether `slot` has a certified step that is later than that of [`Self::get_logged_note`].
+    pub fn has_outdated_note(&self, slot: Slot) -> bool {
+        self.shared.slots.find_entry(slot).is_some_and(|entry| {
+            let data = entry.data.lock();
+            (data.note.as_ref())
+                .is_some_and(|(header, _)| header.sequence + 1 < data.get_step_count())
+        })
+    }
 }

@@ -21,6 +21,7 @@ mod measurements;
 mod outdated_steps;
 mod points;
 mod preimages;
+mod receipts;
 mod records;
 mod recovery;
 mod slow_links;

@@ -130,10 +130,12 @@ fn format_event(event: &OnChainEvent, cursor: Vec<u8>) -> proto::Event {
             ticket,
             backing,
             preimage,
+            is_uncertain,
         } => {
             let fulfilled = proto::HtlcFulfilled {
                 backing: Some(format_backing((ticket, backing))),
                 preimage: preimage.into(),
+                is_uncertain,
             };
             (slot, Kind::HtlcFulfilled(fulfilled))
         }

@@ -9,7 +9,7 @@ mod events;
 mod evidence;
 mod limits;
 mod opening;
-mod payment_parts;
+mod payments;
 mod peer_rules;
 mod refusals;
 mod replay;
@@ -23,7 +23,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_client::{Client, ClientError};
+use lnquorum_client::{Client, ClientError, PaymentReceiver};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::{OnChain, OnChainConfig, OnChainEvent};
 use lnquorum_protocol::Slot;
@@ -55,20 +55,7 @@ pub(crate) struct Service {
     slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<SlotMemory>>>>,
     /// The slots without a channel, by the `request_id` that reserved them.
     reservations: Mutex<HashMap<Vec<u8>, Arc<Reservation>>>,
-    accepted_parts: Mutex<payment_parts::AcceptedParts>,
-    /// The HTLCs from before the start whose acceptance is not yet read. It is locked after `accepted_parts`.
-    earlier_htlcs: Mutex<payment_parts::AcceptedParts>,
-    /// The parts of refused payments. It is locked after `accepted_parts`.
-    refused_parts: Mutex<payment_parts::AcceptedParts>,
-    /// The parts whose `RequestAllowance` is in flight or has returned UNAVAILABLE. It is locked after
-    /// `refused_parts`.
-    undecided_parts: Mutex<payment_parts::AcceptedParts>,
-    /// The parts whose refusal has ended no payment, so that they can still pass. It is locked after
-    /// `undecided_parts`.
-    isolated_refusals: Mutex<payment_parts::AcceptedParts>,
-    /// The accepted parts that have passed while another one with their hash had its preimage. It is
-    /// locked after `isolated_refusals`.
-    late_parts: Mutex<payment_parts::AcceptedParts>,
+    receiver: Arc<PaymentReceiver>,
 }
 
 impl Service {
@@ -81,16 +68,11 @@ impl Service {
         let (onchain, events) = OnChain::start(Arc::new(client.clone()), follower.clone(), config);
         let service = Self {
             event_log: EventLog::new(&client),
+            receiver: Arc::new(PaymentReceiver::new(client.clone())),
             client,
             follower,
             onchain,
             started: CancellationToken::new(),
-            accepted_parts: Mutex::default(),
-            earlier_htlcs: Mutex::default(),
-            refused_parts: Mutex::default(),
-            undecided_parts: Mutex::default(),
-            isolated_refusals: Mutex::default(),
-            late_parts: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };
@@ -101,7 +83,6 @@ impl Service {
     pub async fn start(&self, events: mpsc::Receiver<OnChainEvent>) -> AbortOnDropHandle<()> {
         self.client.wait_until_recovered().await;
         let task = self.supervise_resolver(events);
-        self.collect_earlier_htlcs();
         self.started.cancel();
         task
     }
@@ -215,6 +196,7 @@ implement_signer! {
     sign_mutual_close(SignMutualCloseRequest) -> ClosingSignature,
     record_preimage(RecordPreimageRequest) -> RecordPreimageResponse,
     request_allowance(RequestAllowanceRequest) -> RequestAllowanceResponse,
+    settle_payment(SettlePaymentRequest) -> SettlePaymentResponse,
     get_policy(GetPolicyRequest) -> Policy,
     list_outputs(ListOutputsRequest) -> ListOutputsResponse,
     withdraw(WithdrawRequest) -> WithdrawResponse,

@@ -38,10 +38,12 @@ impl Service {
             event_log: self.event_log.clone(),
         };
         supervisor.load_states();
+        let receiver = self.receiver.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
             let run = async {
                 tokio::join!(
                     supervisor.load_preimages(),
+                    receiver.run(&supervisor.onchain),
                     supervisor.follow_blocks(),
                     super::refusals::report_refusals(&supervisor.client),
                     supervisor.onchain.follow_close_requests(&supervisor.client),
@@ -61,7 +63,6 @@ impl Service {
         slot: Slot,
         preimages: &[HtlcPreimage],
     ) -> Result<(), ClientError> {
-        self.record_sibling_preimages(slot, preimages).await?;
         for item in preimages {
             self.add_preimage(slot, item.htlc_id, item.preimage);
         }
@@ -70,7 +71,7 @@ impl Service {
 
     /// Gives `preimage` to the resolver. Its claim reveals it even if the call fails and is never
     /// repeated, so a background task repeats the record until the voters have it.
-    pub(super) fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
+    fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
         if let Some(source) = htlc_id.map(|htlc_id| Source { slot, htlc_id })
             && !(self.onchain).has_preimage(source, compute_payment_hash(&preimage))
         {

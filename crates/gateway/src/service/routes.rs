@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use lnquorum_channel::Side;
-use lnquorum_client::{ClientError, Origin};
+use lnquorum_client::Origin;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Channel, Evidence, LiveHtlc, Missing, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
@@ -182,65 +182,6 @@ impl Service {
         Ok(proto::UpdatePaymentResponse {
             parts: parts.copied().map(format_route).collect(),
         })
-    }
-
-    pub(super) async fn request_allowance(
-        &self,
-        request: proto::RequestAllowanceRequest,
-    ) -> CallResult<proto::RequestAllowanceResponse> {
-        let proto::RequestAllowanceRequest { slot, htlc_id } = request;
-        let source = Source { slot, htlc_id };
-        let mut is_recorded = false;
-        let result = self.accept_part(source, &mut is_recorded).await;
-        if matches!(&result, Err(error) if error.0.code() != tonic::Code::Unavailable) {
-            self.refuse_payment(source, is_recorded).await?;
-        }
-        result.map(|()| proto::RequestAllowanceResponse {})
-    }
-
-    /// Sets `is_recorded` once the voters have the acceptance of `source`.
-    async fn accept_part(&self, source: Source, is_recorded: &mut bool) -> CallResult<()> {
-        self.insert_undecided_part(source);
-        self.restore_payment(source).await?;
-        self.check_part_unrefused(source)?;
-        match self.try_accept_part(source).await? {
-            Err(ClientError::Rejected(Refusal::NotYet(_))) => {
-                self.client.wait_for_allowances(&[source]).await;
-                self.try_accept_part(source).await??
-            }
-            result => result?,
-        }
-        self.record_accepted_part(source).await?;
-        *is_recorded = true;
-        // The part may have turned unclaimable during that write.
-        self.try_accept_part(source).await??;
-        self.insert_accepted_part(source)
-    }
-
-    /// Returns the client's decision on the slot's latest state. It holds the slot's lock only for that.
-    async fn try_accept_part(&self, source: Source) -> CallResult<Result<(), ClientError>> {
-        let slot = source.slot;
-        require_channel(&*self.require_state(slot)?)?;
-        // A signed commitment may lack the HTLC, and its close can block the slot's lock for good.
-        let check_open = || {
-            let is_open = !self.client.has_close_request(slot);
-            Rule::FeeReserve.require(is_open, "an open channel", "a force close")
-        };
-        check_open()?;
-        // A pending step, or one of a later process, may fail the HTLC.
-        let _slot = self.lock_slot(slot).await?;
-        // The caller needs an update quorum to record the preimage.
-        let confirmation = self.client.run_while_available(self.client.confirm_epoch());
-        // The view may lack a recent deposit, or a block that expires the HTLC or closes its channel.
-        let slots = [slot];
-        tokio::join!(
-            confirmation,
-            self.wait_for_ledger(),
-            self.wait_for_channels(&slots)
-        )
-        .0?;
-        check_open()?;
-        Ok(self.client.accept_payment_part(source))
     }
 
     /// A used ticket can never be offered, and its release may be forgotten. A replay that routed

@@ -137,13 +137,13 @@ impl Service {
                 self.check_offers(&transition.state, &new_tickets).await?;
             }
         }
+        (self.check_failures(slot.state.slot, own.list_new_updates())).await?;
         // A charge cannot be undone, so it follows every check.
         if !own.write_offs.is_empty() {
             let charges = self.client.obtain_write_off_charges(&own.write_offs);
             self.client.run_while_available(charges).await?;
         }
         let pending = self.submit_steps(slot, received, own, peer_nonce).await?;
-        self.record_fulfilled_parts(&slot.state).await?;
         let revocation = match parts.revoked_number {
             Some(number) => Some(
                 self.collect_revocation(slot, number, pending.secret)

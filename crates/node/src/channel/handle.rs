@@ -70,8 +70,6 @@ pub(crate) struct ChannelHandle {
 
 pub(super) struct Shared {
     pub state: Arc<SlotState>,
-    /// The sequence number of this process's first step; `u64::MAX` until a restored slot is resumed.
-    pub first_own_sequence: u64,
     pub mailbox: Vec<Input>,
     /// The last connection on which the channel became usable.
     pub usable_connection: Option<Arc<Connection>>,
@@ -111,7 +109,6 @@ impl ChannelHandle {
             setup: channel.setup.clone(),
             shared: Mutex::new(Shared {
                 state,
-                first_own_sequence: 0,
                 mailbox: Vec::new(),
                 usable_connection: None,
                 created_at: Instant::now(),
@@ -134,13 +131,6 @@ impl ChannelHandle {
     /// Returns the latest certified state that the channel's task has seen.
     pub fn get_state(&self) -> Arc<SlotState> {
         self.shared.lock().state.clone()
-    }
-
-    /// Tells whether this process has certified a step. Until then, a pending step of an earlier
-    /// process can still fail an HTLC.
-    pub fn has_ownership(&self) -> bool {
-        let shared = self.shared.lock();
-        shared.state.sequence >= shared.first_own_sequence
     }
 
     /// Sets the `reason` that is sent if the incoming HTLC `htlc_id` is failed.
@@ -295,12 +285,6 @@ impl ChannelHandle {
         let mut shared = self.shared.lock();
         shared.routed_tickets.remove(&ticket);
         shared.cancellation_reasons.remove(&ticket);
-    }
-
-    /// Tells whether the channel is reestablished on a connection that is still open.
-    pub fn is_connected(&self) -> bool {
-        (self.shared.lock().usable_connection.as_ref())
-            .is_some_and(|connection| !connection.is_closed())
     }
 
     /// Tells whether any kind of close has begun, so that the channel never takes another HTLC.

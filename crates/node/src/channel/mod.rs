@@ -120,7 +120,7 @@ impl ChannelTask {
         let note = (node.client.get_logged_note(handle.slot)).and_then(|note| Note::decode(&note));
         let mut task = Self::new(node, handle, note.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
-        task.handle.shared.lock().first_own_sequence = u64::MAX;
+        task.drop_outdated_instructions();
         task.restore_funding_plan();
         let annotation = Annotation::load(&task.node.client, task.handle.slot);
         if annotation.is_shutdown_requested {
@@ -328,7 +328,6 @@ impl ChannelTask {
     async fn resume_slot(&mut self) -> Result<(), Interruption> {
         let resumed = self.node.client.resume_slot(self.handle.slot).await?;
         if self.is_unrebuilt {
-            self.handle.shared.lock().first_own_sequence = resumed.state.sequence + 1;
             self.first_received_htlc_id = get_channel(&resumed.state).next_remote_htlc_id;
         }
         self.set_state(resumed.state);

@@ -3,4 +3,5 @@
 pub(crate) mod allowance_table;
 pub(crate) mod dust;
 pub(crate) mod limits;
+pub(crate) mod receipt;
 pub(crate) mod rule_set;

@@ -10,6 +10,7 @@ mod evicted_payments;
 mod htlc;
 mod merkle_set;
 mod payment_record;
+mod receipt_table;
 mod share_assignment;
 mod table_backing;
 
@@ -28,6 +29,7 @@ pub use evicted_payments::{EvictedPayments, PaymentFilter};
 pub use htlc::*;
 pub use merkle_set::*;
 pub use payment_record::*;
+pub use receipt_table::*;
 pub use share_assignment::*;
 pub use table_backing::*;
 
@@ -82,7 +84,12 @@ pub struct PaymentTable {
     pub allowances: Option<Arc<AllowanceTable>>,
     /// The parts that are paid or may be, with or without an approval.
     pub records: PaymentRecords,
+    /// The received payments that are to be settled.
+    pub receipts: ReceiptTable,
 }
+
+/// Precedes the receipts, if there are any. The rest of the encoding follows them.
+const RECEIPTS_TAG: u32 = u32::from_le_bytes(*b"rcpt");
 
 /// Precedes the payment records, if there are any. The rest of the encoding follows them.
 const PAYMENT_RECORDS_TAG: u32 = u32::from_le_bytes(*b"paid");
@@ -97,6 +104,9 @@ const BACKED_TABLE_VERSION: u8 = 3;
 impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
+        if !self.receipts.is_empty() {
+            (RECEIPTS_TAG, &self.receipts).serialize(writer)?;
+        }
         if !self.records.is_empty() {
             (PAYMENT_RECORDS_TAG, &self.records).serialize(writer)?;
         }
@@ -117,6 +127,10 @@ impl BorshSerialize for PaymentTable {
 impl BorshDeserialize for PaymentTable {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (expiry_floor_s, mut length) = <(u64, u32)>::deserialize_reader(reader)?;
+        let mut receipts = ReceiptTable::default();
+        if length == RECEIPTS_TAG {
+            (receipts, length) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         let mut records = PaymentRecords::default();
         if length == PAYMENT_RECORDS_TAG {
             (records, length) = BorshDeserialize::deserialize_reader(reader)?;
@@ -150,6 +164,7 @@ impl BorshDeserialize for PaymentTable {
             entries: entries.collect::<io::Result<_>>()?,
             allowances: table.map(Arc::new),
             records,
+            receipts,
         })
     }
 }

@@ -258,6 +258,14 @@ impl Draft<'_> {
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
+            Operation::UpdateReceipts(update) => {
+                Rule::KeySlot.require_equal(
+                    "slot of receipts",
+                    self.state.slot,
+                    crate::PAYMENT_SLOT,
+                )?;
+                self.state.payments.receipts.apply_update(update)?
+            }
             Operation::AttachChecks(_) => {}
             Operation::RequestBudget(request) => self.request_budget(request)?,
             Operation::AdmitBudgets(items) => self.admit_budgets(items)?,

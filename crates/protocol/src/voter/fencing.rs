@@ -24,7 +24,7 @@ impl ConnectionEpoch {
 
 impl Voter {
     /// Refuses the requests of a process that a later one has replaced. A claim waits for the guard,
-    /// so every report after a claim has all votes and receipts of the processes before it.
+    /// so every report after a claim has all votes of the processes before it.
     pub(super) fn check_epoch(
         &self,
         request: &Request,
@@ -36,10 +36,7 @@ impl Voter {
         };
         let is_vote = matches!(
             request,
-            Request::Propose { .. }
-                | Request::VoteClose(_)
-                | Request::RecordClose(_)
-                | Request::RecordReceipt { .. }
+            Request::Propose { .. } | Request::VoteClose(_) | Request::RecordClose(_)
         );
         let guard = is_vote.then(|| self.epoch_barrier.read());
         let records = self.records.lock();

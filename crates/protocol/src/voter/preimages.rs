@@ -3,18 +3,18 @@
 //! They are outside a channel's sequence, so that neither an outstanding revocation, a split vote
 //! nor a close can block them. A preimage proves itself, so it needs no signature.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::Voter;
 use super::records::{RecordKey, Records};
-use crate::receipt::{add_use_mark, split_use_mark};
+use crate::legacy::receipt::USE_MARK_BIT;
 use crate::{
-    ADOPTED_RECORD_HEIGHT, CertifiedState, Channel, HtlcPreimage, InvalidRequest,
-    MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageHeights, PreimageReport,
-    ReceiptStage, Refusal, Response, Rule, Slot, SlotReport,
+    CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
+    MAX_PREIMAGE_SLOT_COUNT, MAX_RECEIPT_PART_COUNT, Missing, PreimageHeights, PreimageReport,
+    Refusal, Response, Slot, SlotReport, Source,
 };
 
 impl Channel {
@@ -49,22 +49,33 @@ impl Voter {
         Ok(Response::Recorded)
     }
 
-    /// Like [`Self::record_preimages`], with the use mark. It adds none from `expiry_height` on, so
-    /// that a report at that height without a mark is final.
-    pub(super) fn mark_preimages(
+    /// Stores `preimage` for all of `parts` that are live, or for none: the lock spans all changes, so one
+    /// commit has them.
+    pub(super) fn record_payment_preimage(
         &self,
-        slot: Slot,
-        sequence: u64,
-        preimages: &[HtlcPreimage],
+        preimage: [u8; 32],
+        parts: &[Source],
         height: Option<u32>,
-        expiry_height: u32,
     ) -> Result<Response, Refusal> {
-        Rule::ExpiryMargin.require_at_least(
-            "blocks until expiry",
-            expiry_height.saturating_sub(height.unwrap_or(0)),
-            1,
-        )?;
-        self.record_preimages(slot, sequence, preimages, add_use_mark(height))
+        check_count("parts", parts.len(), MAX_RECEIPT_PART_COUNT)?;
+        let mut slot_preimages = BTreeMap::<Slot, PreimageHeights>::new();
+        for &Source { slot, htlc_id } in parts {
+            self.restore_state(slot)?;
+            let htlc_id = Some(htlc_id);
+            (slot_preimages.entry(slot).or_default())
+                .insert(HtlcPreimage { htlc_id, preimage }, height);
+        }
+        let mut records = self.records.lock();
+        for &Source { slot, htlc_id } in parts {
+            let certified = records.require_certified(slot, 0)?;
+            (certified.state.channel.as_ref())
+                .filter(|channel| htlc_id < channel.next_remote_htlc_id)
+                .ok_or(Missing::State(slot))?;
+        }
+        for (slot, preimages) in slot_preimages {
+            records.insert_preimages(slot, 0, &preimages)?;
+        }
+        Ok(Response::Recorded)
     }
 
     pub(super) fn list_preimages(
@@ -77,10 +88,6 @@ impl Voter {
         let build_report = |slot| PreimageReport {
             height,
             preimages: records.preimages.get(slot).cloned().unwrap_or_default(),
-            receipt_expiries: (records.receipts.get(slot).into_iter().flatten())
-                .filter(|(_, receipt)| receipt.header.stage == ReceiptStage::Released)
-                .map(|(&htlc_id, receipt)| (htlc_id, receipt.header.min_expiry))
-                .collect(),
         };
         Ok(Response::Preimages(
             slots.iter().map(build_report).collect(),
@@ -90,7 +97,7 @@ impl Voter {
 
 impl Records {
     /// Stores those of `preimages` that settle an incoming HTLC in the state of `slot`, and drops
-    /// the stored ones that no longer do. A stored height only decreases, and keeps its use mark.
+    /// the stored ones that no longer do. A stored height only decreases.
     fn insert_preimages(
         &mut self,
         slot: Slot,
@@ -99,28 +106,14 @@ impl Records {
     ) -> Result<(), Refusal> {
         let certified = self.require_certified(slot, sequence)?;
         let channel = certified.state.get_channel()?;
-        let (mut selected, mut added) = (self.list_live_preimages(slot), Vec::new());
+        let mut selected = self.list_live_preimages(slot);
         for item in channel.select_incoming_preimages(preimages.keys().copied()) {
-            let height = preimages[&item];
-            let stored_height = selected.entry(item).or_insert_with(|| {
-                added.push(item);
-                height
-            });
-            let (new_height, is_marked) = split_use_mark(height);
-            let (old_height, was_marked) = split_use_mark(*stored_height);
-            *stored_height = new_height.or(old_height).min(old_height);
-            if is_marked || was_marked {
-                *stored_height = add_use_mark(*stored_height);
-            }
-            if is_marked && !was_marked {
-                added.push(item);
-            }
+            let height = preimages[&item].map(|height| height & !USE_MARK_BIT);
+            let stored_height = selected.entry(item).or_insert(height);
+            *stored_height = height.or(*stored_height).min(*stored_height);
         }
         if (self.preimages.get(&slot)).map_or(!selected.is_empty(), |stored| *stored != selected) {
             self.preimages.insert(slot, selected);
-            for item in added {
-                self.propagate_preimage(slot, item, preimages[&item]);
-            }
             self.dirty_keys.insert(RecordKey::Preimages(slot));
             self.update_memory_usage(slot, None);
         }
@@ -141,7 +134,7 @@ impl Records {
     }
 
     /// Restores the receipts and preimages of `report` after a lost disk. An intact voter adopts
-    /// none, so that restarts do not turn a minority's record into K records.
+    /// none, so that restarts do not turn a minority's record height into that of K voters.
     pub(super) fn adopt_reported_preimages(&mut self, report: &SlotReport) {
         if self.has_lost_state {
             for receipt in report.receipts.iter().take(MAX_PREIMAGE_COUNT) {
@@ -150,22 +143,6 @@ impl Records {
             // It fails only for a slot without a channel, which needs no preimage.
             self.insert_preimages(report.slot, 0, &report.preimages)
                 .ok();
-            self.mark_adopted_preimages(report.slot);
-        }
-    }
-
-    /// Gives the preimages of the released receipts in `slot` [`ADOPTED_RECORD_HEIGHT`], because the
-    /// reported heights would turn a minority's record into K timely ones. A use mark remains.
-    fn mark_adopted_preimages(&mut self, slot: Slot) {
-        for (item, height) in self.preimages.get_mut(&slot).into_iter().flatten() {
-            let receipt = (item.htlc_id).and_then(|id| self.receipts.get(&slot)?.get(&id));
-            if receipt.is_some_and(|receipt| receipt.header.stage == ReceiptStage::Released) {
-                *height = match split_use_mark(*height) {
-                    (_, true) => add_use_mark(None),
-                    (_, false) => Some(ADOPTED_RECORD_HEIGHT),
-                };
-                self.dirty_keys.insert(RecordKey::Preimages(slot));
-            }
         }
     }
 

@@ -269,24 +269,12 @@ impl Router {
 
     async fn settle_payment(self: Rc<Self>, hash: [u8; 32], sources: Vec<Source>) {
         let preimage = self.tables.borrow().invoices[&hash].preimage;
-        let settle = async {
-            for &(slot, htlc_id) in &sources {
-                call!(
-                    self,
-                    call_until_final,
-                    request_allowance,
-                    proto::RequestAllowanceRequest { slot, htlc_id }
-                )
-                .await?;
-            }
-            let request = proto::RecordPreimageRequest {
-                slot: sources[0].0,
-                preimage: preimage.into(),
-                htlc_id: Some(sources[0].1),
-            };
-            call!(self, call_until_final, record_preimage, request).await
+        let parts = (sources.iter()).map(|&(slot, htlc_id)| proto::PaymentPart { slot, htlc_id });
+        let request = proto::SettlePaymentRequest {
+            preimage: preimage.into(),
+            parts: parts.collect(),
         };
-        let decision = match settle.await {
+        let decision = match call!(self, call_with_replay, settle_payment, request).await {
             Ok(_) => Decision::Fulfill(preimage),
             Err(_) => {
                 (self.tables.borrow_mut().invoices.entry(hash))

@@ -152,6 +152,7 @@ async fn gateway_streams_the_preimage_of_a_forward_and_claims_its_incoming_htlc(
     let fulfilled = Kind::HtlcFulfilled(proto::HtlcFulfilled {
         backing,
         preimage: PREIMAGE.into(),
+        is_uncertain: false,
     });
     assert!(
         events

@@ -411,7 +411,7 @@ async fn part_with_an_unknown_outcome_needs_an_approval() {
 }
 
 /// Stops the node, and starts a client with its key, and with a log of its own.
-async fn take_over_node(fixture: &mut Fixture) -> Client {
+pub(super) async fn take_over_node(fixture: &mut Fixture) -> Client {
     fixture.cluster.kill(Process::Node);
     let mut directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     directory.data_directory = fixture.cluster.directory().join("other-host");

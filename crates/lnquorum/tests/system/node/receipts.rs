@@ -1,19 +1,20 @@
 //! What a node without its disk learns from the voters and the ledger before it settles an invoice.
 
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::Client;
+use lnquorum_client::StepRequest;
 use lnquorum_node::PaymentStore;
 use lnquorum_node::control::{ChannelPhase, ChannelSummary, Invoice};
-use lnquorum_protocol::{Receipt, ReceiptStage, Source};
+use lnquorum_protocol::{HtlcPreimage, Operation, PAYMENT_SLOT, Receipt, ReceiptUpdate, Source};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, HtlcChange, Payment, Resolution};
 
 use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_for_all_voters, wait_until};
+use super::payments::take_over_node;
 
-/// Kills the node with two pending parts, and returns their unrecorded receipt.
-async fn stop_with_two_parts() -> (Fixture, Receipt) {
+/// Kills the node with two pending parts, and returns the preimage and those parts.
+async fn stop_with_two_parts() -> (Fixture, [u8; 32], Vec<Source>) {
     let mut fixture = Fixture::start().await;
     // The node keeps both parts pending, because it waits for a third.
     let arguments = format!("invoice --amount-msat {}", 3 * FORWARD_MSAT);
@@ -55,95 +56,109 @@ async fn stop_with_two_parts() -> (Fixture, Receipt) {
         .map(|bytes| bytes.try_into().unwrap())
         .find(|bytes| compute_payment_hash(bytes) == invoice.payment_hash)
         .unwrap();
-    (fixture, Receipt { preimage, sources })
+    (fixture, preimage, sources)
 }
 
-/// Stores a receipt for two parts, and with `is_disclosed` the preimage of the second. The first part
-/// expires in 20 blocks. The node restarts after `downtime_blocks`.
-async fn restart_with_receipt(
-    stage: ReceiptStage,
-    is_disclosed: bool,
-    downtime_blocks: u32,
-) -> Fixture {
-    let (mut fixture, receipt) = stop_with_two_parts().await;
-    let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
-    let client = Client::connect(&directory).await.unwrap();
-    client.list_records().await.unwrap();
-    client.record_receipt(&receipt, stage).await.unwrap();
-    if is_disclosed {
-        let slot = receipt.sources[1].slot;
-        let preimages = receipt.list_preimages(slot);
-        client.record_preimages(slot, &preimages).await.unwrap();
+/// Certifies a receipt for `sources`, and with `is_published` records the preimage of the second. It kills the
+/// watchtower, which would publish the receipt.
+async fn certify_receipt(
+    fixture: &mut Fixture,
+    preimage: [u8; 32],
+    sources: &[Source],
+    is_published: bool,
+) {
+    fixture.cluster.kill(Process::Watchtower);
+    let identity = fixture
+        .cluster
+        .load_coordinator(Name::Node)
+        .unwrap()
+        .identity;
+    let client = take_over_node(fixture).await;
+    let receipt = Receipt::encrypt(
+        &preimage,
+        sources.to_vec(),
+        &identity,
+        &client.get_settings(),
+        &mut rand::rng(),
+    );
+    let update = ReceiptUpdate {
+        added: vec![receipt.into()],
+        removed: Vec::new(),
+    };
+    wait_until("a certified receipt", async || {
+        let request = StepRequest {
+            slot: PAYMENT_SLOT,
+            operations: vec![Operation::UpdateReceipts(update.clone())],
+            note: Vec::new(),
+            peer_nonce: None,
+        };
+        client.submit(request).await.ok()
+    })
+    .await;
+    client.store_state_on_quorum(PAYMENT_SLOT).await.unwrap();
+    if is_published {
+        let record = HtlcPreimage {
+            htlc_id: Some(0),
+            preimage,
+        };
+        client
+            .record_preimages(sources[1].slot, &[record])
+            .await
+            .unwrap();
     }
     client.shut_down().await;
+}
 
+/// Restarts the node without its disk, `downtime_blocks` after a receipt whose first part expires in 20 blocks.
+async fn restart_with_receipt(is_published: bool, downtime_blocks: u32) -> Fixture {
+    let (mut fixture, preimage, sources) = stop_with_two_parts().await;
+    certify_receipt(&mut fixture, preimage, &sources, is_published).await;
     fixture.cluster.wipe(Process::Node).unwrap();
-    fixture.cluster.kill(Process::Watchtower);
     fixture.ledger.mine(downtime_blocks).await.unwrap();
-    fixture.cluster.start(Process::Watchtower).unwrap();
     fixture.start_node().await;
     fixture
 }
 
-/// Returns what each channel receives after [`restart_with_receipt`].
-async fn resume_receipt(stage: ReceiptStage, is_disclosed: bool, downtime_blocks: u32) -> [u64; 2] {
-    let fixture = restart_with_receipt(stage, is_disclosed, downtime_blocks).await;
+/// Waits until neither channel has an HTLC, and returns what each has received.
+async fn list_received_msat(fixture: &Fixture) -> [u64; 2] {
     (fixture.wait_until_both_idle(0).await)
         .map(|summary| summary.local_balance_msat - PUSH_SAT * 1000)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn undisclosed_receipt_with_an_unclaimable_part_fails_all_parts() {
-    for stage in [ReceiptStage::Accepted, ReceiptStage::Released] {
-        assert_eq!(resume_receipt(stage, false, 16).await, [0; 2]);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn unreleased_receipt_with_claimable_parts_fulfills_all_parts() {
-    let received_msat = resume_receipt(ReceiptStage::Accepted, false, 0).await;
-    assert_eq!(received_msat, [FORWARD_MSAT; 2]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn unreleased_receipt_within_19_blocks_of_an_expiry_fails_all_parts() {
-    let fixture = restart_with_receipt(ReceiptStage::Accepted, false, 1).await;
+async fn late_receipt_without_a_record_fails_each_part_one_block_before_its_expiry() {
+    let mut fixture = restart_with_receipt(false, 16).await;
+    fixture.cluster.start(Process::Watchtower).unwrap();
     fixture.wait_for_watchtower_state(true).await;
     wait_for_all_voters(&fixture.control, &fixture.ledger).await;
-    // A minority may have the release, so the parts stay until the failure height.
     fixture.wait_until_both_idle(1).await;
-    fixture.ledger.mine(15).await.unwrap();
-    for summary in fixture.wait_until_both_idle(0).await {
-        assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000);
-    }
+    fixture.ledger.mine(3).await.unwrap();
+    fixture.wait_until_idle(fixture.incoming, 0).await;
+    fixture.wait_until_idle(fixture.outgoing, 1).await;
+    fixture.ledger.mine(180).await.unwrap();
+    assert_eq!(list_received_msat(&fixture).await, [0; 2]);
 }
 
-/// A watchtower may disclose a released receipt, so the node cannot fail it 19 blocks before an expiry.
+/// A new payment needs 20 blocks, but a decided one is not checked again.
 #[tokio::test(flavor = "multi_thread")]
-async fn released_receipt_within_19_blocks_of_an_expiry_fulfills_all_parts() {
-    let received_msat = resume_receipt(ReceiptStage::Released, false, 1).await;
-    assert_eq!(received_msat, [FORWARD_MSAT; 2]);
+async fn receipt_within_19_blocks_of_an_expiry_fulfills_all_parts() {
+    let fixture = restart_with_receipt(false, 1).await;
+    assert_eq!(list_received_msat(&fixture).await, [FORWARD_MSAT; 2]);
 }
 
 /// The node's disk has the invoice but not its receipt, like a standby's copy.
 #[tokio::test(flavor = "multi_thread")]
 async fn invoice_that_is_paid_by_a_receipt_of_the_voters_refuses_a_second_payment() {
-    let (mut fixture, receipt) = stop_with_two_parts().await;
-    let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
-    let client = Client::connect(&directory).await.unwrap();
-    client.list_records().await.unwrap();
-    (client
-        .record_receipt(&receipt, ReceiptStage::Accepted)
-        .await)
-        .unwrap();
-    client.shut_down().await;
+    let (mut fixture, preimage, sources) = stop_with_two_parts().await;
+    certify_receipt(&mut fixture, preimage, &sources, false).await;
+    fixture.cluster.start(Process::Watchtower).unwrap();
     for _ in 0..2 {
         fixture.start_node().await;
         for summary in fixture.wait_until_both_idle(0).await {
             assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000 + FORWARD_MSAT);
         }
         let payment = Payment {
-            payment_hash: Some(compute_payment_hash(&receipt.preimage)),
+            payment_hash: Some(compute_payment_hash(&preimage)),
             amount_msat: 3 * FORWARD_MSAT,
             forward: None,
             ..fixture.build_forward(Resolution::Hold).await
@@ -160,22 +175,14 @@ async fn invoice_that_is_paid_by_a_receipt_of_the_voters_refuses_a_second_paymen
 
 #[tokio::test(flavor = "multi_thread")]
 async fn preimage_recorded_for_one_part_fulfills_all_parts() {
-    assert_eq!(
-        resume_receipt(ReceiptStage::Released, true, 1).await,
-        [FORWARD_MSAT; 2]
-    );
+    let fixture = restart_with_receipt(true, 1).await;
+    assert_eq!(list_received_msat(&fixture).await, [FORWARD_MSAT; 2]);
 }
 
 /// Formats 1 to 3 fulfilled a part before any voter had the preimage of the others.
 #[tokio::test(flavor = "multi_thread")]
 async fn legacy_receipt_with_a_finished_part_fulfills_the_other_parts() {
-    let (
-        mut fixture,
-        Receipt {
-            preimage,
-            mut sources,
-        },
-    ) = stop_with_two_parts().await;
+    let (mut fixture, preimage, mut sources) = stop_with_two_parts().await;
     // No state has this third part.
     sources.push(Source {
         htlc_id: 1,

@@ -1,10 +1,9 @@
 //! A node that fills many slots with large pending steps and states.
 
 use bitcoin::OutPoint;
-use lnquorum_channel::compute_payment_hash;
 use lnquorum_protocol::{
-    Act, EncryptedReceipt, Limits, Missing, Operation, ReceiptHeader, ReceiptStage, Refusal,
-    RemoteUpdate, Request, Response, Source, Update,
+    Act, Limits, Missing, Operation, PAYMENT_SLOT, Receipt, ReceiptUpdate, Refusal, RemoteUpdate,
+    Request, Response, Source, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
@@ -114,9 +113,10 @@ fn states_are_bounded_until_an_amendment_raises_the_budget() {
 }
 
 #[test]
-fn multi_part_receipt_is_admitted_above_the_budget_for_a_small_funded_channel() {
+fn multi_part_receipt_and_its_preimage_are_admitted_above_the_budget() {
     let cluster = start_cluster();
     let mut node = cluster.connect_node();
+    node.reserve_slot(PAYMENT_SLOT).unwrap();
     for (slot, is_funded, htlc_count) in [(1, true, 1), (2, true, 80), (3, false, 1)] {
         let fund = |output| match is_funded {
             true => cluster.ledger.fund(&[output]).unwrap()[0],
@@ -136,26 +136,22 @@ fn multi_part_receipt_is_admitted_above_the_budget_for_a_small_funded_channel() 
     }
     assert_delayed(node.reserve_slot(999));
 
-    let header = ReceiptHeader {
-        stage: ReceiptStage::Accepted,
-        epoch: None,
-        payment_hash: compute_payment_hash(&build_preimage(0)),
-        sources: Vec::from_iter((1..=64).map(|slot| Source { slot, htlc_id: 0 })),
-        min_expiry: 400,
+    let build_parts = |count| Vec::from_iter((1..=count).map(|slot| Source { slot, htlc_id: 0 }));
+    let receipt = Receipt {
+        payment_hash: [0; 32],
+        parts: build_parts(64),
+        node_key: lnquorum_crypto::IdentityKey::from_seed(&[1; 32]).public_identity(),
+        ciphertexts: Vec::new(),
     };
-    let ciphertexts = Vec::new();
-    let receipt = std::sync::Arc::new(EncryptedReceipt {
-        header,
-        ciphertexts,
-    });
-    let refusal = Response::Refused(Missing::Capacity.into());
-    for (slot, expected) in [(1, Response::Recorded), (2, refusal.clone()), (3, refusal)] {
-        let (sequence, receipt) = (0, receipt.clone());
-        let request = Request::RecordReceipt {
-            slot,
-            sequence,
-            receipt,
-        };
-        assert_eq!(node.call(0, request), Some(expected), "slot {slot}");
-    }
+    let update = ReceiptUpdate {
+        added: vec![receipt.into()],
+        removed: Vec::new(),
+    };
+    node.submit(PAYMENT_SLOT, vec![Operation::UpdateReceipts(update)])
+        .unwrap();
+    let request = Request::RecordPaymentPreimage {
+        preimage: build_preimage(0),
+        parts: build_parts(3),
+    };
+    assert_eq!(node.call(0, request), Some(Response::Recorded));
 }

@@ -1,0 +1,86 @@
+//! The task that certifies the queued receipts and removes the ended ones, one step at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lnquorum_protocol::{Operation, PAYMENT_SLOT, ReceiptUpdate};
+use tokio::time::{sleep, timeout};
+
+use super::{PaymentReceiver, ReceiverState};
+use crate::StepRequest;
+use crate::error::{ClientError, Result};
+
+/// How long a removal waits for a step with a new receipt.
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+impl PaymentReceiver {
+    pub(super) async fn run_table_steps(&self) {
+        loop {
+            let is_due = |state: &ReceiverState| state.needs_step || !state.queued.is_empty();
+            timeout(REMOVAL_INTERVAL, self.wait_until(is_due))
+                .await
+                .ok();
+            let (mut update, mut needs_step) = (self.plan_removals(), false);
+            self.state.send_if_modified(|state| {
+                (update.added, needs_step) = (std::mem::take(&mut state.queued), state.needs_step);
+                false
+            });
+            if !needs_step && update == ReceiptUpdate::default() {
+                continue;
+            }
+            // After an error the step may be pending. A later one, without an effect, finishes or voids it.
+            while let Err(error) = self.submit_update(std::mem::take(&mut update)).await {
+                tracing::debug!(%error, "cannot update the receipts; retrying");
+                if error != ClientError::Superseded {
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+            self.state.send_modify(|state| {
+                state.needs_step = false;
+                self.reconcile_holds(state);
+            });
+        }
+    }
+
+    /// Call it only while this process has no pending step with a receipt.
+    pub(super) fn reconcile_holds(&self, state: &mut ReceiverState) {
+        let receipts = self.client.get_receipts();
+        let parts = receipts
+            .iter()
+            .flat_map(|receipt| receipt.parts.iter().copied());
+        let listed =
+            BTreeSet::from_iter(parts.filter(|&part| self.client.find_part(part).is_some()));
+        let queued = state
+            .queued
+            .iter()
+            .flat_map(|receipt| receipt.parts.iter().copied());
+        state.holds.reconcile_parts(&listed, &queued.collect());
+    }
+
+    fn plan_removals(&self) -> ReceiptUpdate {
+        let (receipts, height) = (self.client.get_receipts(), self.client.get_highest_height());
+        let ended = (receipts.iter()).filter(|receipt| {
+            (receipt.parts.iter()).all(|&part| self.has_ended(part, height.unwrap_or(0)))
+        });
+        ReceiptUpdate {
+            removed: ended
+                .filter_map(|receipt| receipt.parts.first().copied())
+                .collect(),
+            added: Vec::new(),
+        }
+    }
+
+    async fn submit_update(&self, update: ReceiptUpdate) -> Result<()> {
+        if self.client.get_state(PAYMENT_SLOT).is_none() {
+            self.client.reserve_payment_slot().await?;
+        }
+        let step = self.client.submit(StepRequest {
+            slot: PAYMENT_SLOT,
+            operations: vec![Operation::UpdateReceipts(update)],
+            note: Vec::new(),
+            peer_nonce: None,
+        });
+        step.await.map(drop)
+    }
+}

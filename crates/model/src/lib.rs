@@ -1,7 +1,7 @@
 //! Exhaustive [Stateright](stateright) models of one channel. The crate's root models separate hold
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
 //! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
-//! [`forwards`] has two channels and the ledger, and [`rotation`] two rosters.
+//! [`forwards`] has two channels and the ledger, [`receipts`] a received payment, and [`rotation`] two rosters.
 //! [`reserve`], [`reserve_outputs`] and [`fee_locks`] have the fee reserve.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
@@ -13,6 +13,7 @@ pub mod ballots;
 pub mod decisions;
 pub mod fee_locks;
 pub mod forwards;
+pub mod receipts;
 pub mod reserve;
 pub mod reserve_outputs;
 pub mod rotation;

@@ -7,6 +7,7 @@ mod exhaustive;
 mod forwards;
 mod instances;
 mod large;
+mod receipts;
 mod reserve;
 mod rotation;
 mod rotation_votes;

@@ -1,0 +1,70 @@
+"""Prints the time that the node takes to receive a payment of 1 part and of 16 parts.
+
+Usage: python interop/time_receipts.py BINARY_DIRECTORY [--payment-count N]
+
+Each part has its own channel. The time runs from the peer's last `revoke_and_ack`, which completes the payment, to the
+last `update_fulfill_htlc`. Both ends are observed on the wire, so the binaries may be those of an earlier version.
+"""
+
+import argparse
+import select
+import statistics
+import time
+from pathlib import Path
+
+from checks import TIMEOUT_S, require_true
+from cluster import run_cluster
+from node_actions import create_invoice
+from wire_channel import COMMITMENT_SIGNED, UPDATE_FULFILL, WireChannel
+from wire_htlcs import process_until_idle, send_part
+from wire_setup import open_ready_channel
+
+PART_COUNTS = (1, 16)
+PART_MSAT, EXPIRY_BLOCKS = 5_000_000, 200
+
+
+def measure_payment_s(channels: list[WireChannel]) -> float:
+    cluster = channels[0].cluster
+    payment_hash, expiry = create_invoice(cluster, PART_MSAT * len(channels)), cluster.get_height() + EXPIRY_BLOCKS
+    for channel in channels:
+        send_part(channel, payment_hash, PART_MSAT, expiry)
+        channel.send_commitment()
+        channel.expect_message(COMMITMENT_SIGNED)
+    for channel in channels[:-1]:
+        channel.send_revocation()
+        process_until_idle(channel)
+    channels[-1].send_revocation()
+    start_s = time.perf_counter()
+    # The peer's checks of signatures are slow, so no message is processed before all have arrived.
+    for channel in channels:
+        require_true(select.select([channel.socket], [], [], TIMEOUT_S)[0], "no answer to a complete payment")
+    duration_s = time.perf_counter() - start_s
+    for channel in channels:
+        message_type, body = channel.receive_message()
+        require_true(message_type == UPDATE_FULFILL, f"expected update_fulfill_htlc, got type {message_type}")
+        channel.apply_message(message_type, body)
+        process_until_idle(channel)
+    return duration_s
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary_directory", type=Path)
+    parser.add_argument("--payment-count", type=int, default=15)
+    arguments = parser.parse_args()
+    with run_cluster(str(arguments.binary_directory.resolve() / "lnquorum")) as cluster:
+        cluster.start_node()
+        channels = [open_ready_channel(cluster) for _ in range(max(PART_COUNTS))]
+        cluster.wait_for_node_height()
+        for part_count in PART_COUNTS:
+            # The first payment warms up the channels.
+            durations_ms = [measure_payment_s(channels[:part_count]) * 1000 for _ in range(arguments.payment_count + 1)]
+            samples_ms = durations_ms[1:]
+            print(
+                f"{part_count} parts: median {statistics.median(samples_ms):.1f} ms, "
+                f"min {min(samples_ms):.1f} ms, max {max(samples_ms):.1f} ms, first {durations_ms[0]:.1f} ms"
+            )
+
+
+if __name__ == "__main__":
+    main()

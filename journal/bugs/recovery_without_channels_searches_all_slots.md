@@ -10,4 +10,7 @@
 
 **Wrong guess.** That the slot pool is reserved on the voters, so that their slot counts could decide. It is not, and the cases still failed.
 
-**Test.** `operator/running_sweep_blames_honest_devices` and three `operator/recovery_*` cases, without `--slot-count`.
+**Reverted.** K old disks look intact too, and the short search omitted our balance in every later channel. All slots are the default again, and tests pass `--slot-count 0`.
+A gap limit, as in BIP 44, was rejected: open and swept channels leave no output, so no gap proves that the search is complete.
+
+**Test.** `operator/old_disks_hide_later_channel`.

@@ -23,7 +23,7 @@ def start_wait(cluster, name="rescue"):
         for device in devices:
             cluster.run_command("approval", "approve", "--yes", "--dir", device, freeze)
         cluster.run_command("approval", "submit", "--dir", devices[0], freeze)
-    output = cluster.start_process("recover", "wait", "--dir", rescue)
+    output = cluster.start_process("recover", "wait", "--slot-count=0", "--dir", rescue)
     next(line for line in output if line.startswith("channels:"))
 
 

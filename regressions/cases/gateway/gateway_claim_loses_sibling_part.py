@@ -96,7 +96,9 @@ def check_parts():
         gateway.kill_process()
         if HAS_STALE_REFUSAL:
             kill_watchtowers(large)
-            cluster.start_process("recover", "wait", "--dir", freeze_devices(cluster, (1, 2, 3), "rescue"))
+            cluster.start_process(
+                "recover", "wait", "--slot-count=0", "--dir", freeze_devices(cluster, (1, 2, 3), "rescue")
+            )
         require_true(not get_funding_spend(large), "the large part's channel is already closed")
         broadcast_peer_commitment(large)
         is_claimed = mine_until_claimed(cluster, large, expiry - cluster.get_height())

@@ -59,7 +59,7 @@ def check_recovery(cluster, is_control):
         os.kill(pid, signal.SIGKILL)
     preimage = find_preimage(cluster, large.peer.parties[PEER].updates[0]["add"]["payment_hash"])
 
-    cluster.start_process("recover", "wait", "--dir", freeze_devices(cluster, (0, 1, 2), "rescue0"))
+    cluster.start_process("recover", "wait", "--slot-count=0", "--dir", freeze_devices(cluster, (0, 1, 2), "rescue0"))
     broadcast_peer_commitment(small)
     require_true(mine_until_claimed(cluster, small, PEER, preimage, 6), "`recover wait` did not claim the small part")
     if "--unconfirmed" not in sys.argv:
@@ -74,7 +74,7 @@ def check_recovery(cluster, is_control):
     rescue = freeze_devices(cluster, indexes, "rescue1")
     cluster.run_command("recover", "plan", "--dir", rescue, "--destination", DESTINATION, "--output", plan, "--yes")
     approve_proposal(cluster, indexes, plan)
-    cluster.start_process("recover", "sweep", "--dir", rescue, "--plan", plan)
+    cluster.start_process("recover", "sweep", "--slot-count=0", "--dir", rescue, "--plan", plan)
     is_closed = poll_until(lambda: get_funding_spend(large), 20)
     if is_closed and mine_until_claimed(cluster, large, NODE, preimage, 6):
         return None

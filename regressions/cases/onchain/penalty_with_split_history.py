@@ -51,7 +51,7 @@ def check_penalty(cluster, is_control):
     cluster.freeze_devices([0, 1, 2])
     cluster.run_command("status --dir operator")
     initial_sat = cluster.get_balance(cluster.wallet)
-    cluster.start_process("wait", "recover wait --dir rescue")
+    cluster.start_process("wait", "recover wait --slot-count 0 --dir rescue")
 
     def is_punished():
         if cluster.call_ledger("getmempoolinfo")["size"]:

@@ -19,7 +19,7 @@ def check_payout(cluster, is_control):
     set_feerates(cluster, 10)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --drain-early")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal --drain-early")
     require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool is empty")
     deposit = {"value": 1_000_000, "script_pubkey": decode_address(cluster.wallet_address)}
     wallet_sat = None

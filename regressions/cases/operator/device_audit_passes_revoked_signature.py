@@ -52,7 +52,7 @@ def check_audit(cluster, is_control):
         cluster.start_voter(name)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
 
     def is_closed():
         return cluster.mine_blocks(1) or all(map(peers.is_funding_spent, channels))

@@ -32,7 +32,7 @@ def check_payout(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = mine_until_exit(cluster, "sweep", 600)
     spends = [cluster.call_ledger("simgetspend", f"{split_txid}:{vout}") for vout in range(OUTPUT_COUNT)]
     input_spend = cluster.call_ledger("simgetspend", f"{input_hash[::-1].hex()}:{input_vout}")

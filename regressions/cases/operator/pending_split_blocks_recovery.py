@@ -26,7 +26,7 @@ def check_recovery(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20, "estimate_sat_per_vb": 20})
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = mine_until_exit(cluster, "sweep", MAX_BLOCK_COUNT)
     print(cluster.read_log("sweep")[-1200:])
     is_closed = peers.is_funding_spent(channel)

@@ -35,7 +35,7 @@ def start_recovery(cluster):
         "recover", "plan", "--dir", rescue, "--destination", EXTERNAL_ADDRESS, "--yes", "--output", plan
     )
     approve_proposal(plan)
-    cluster.start_participant("rescue", "recover", "sweep", "--plan", str(plan))
+    cluster.start_participant("rescue", "recover", "sweep", "--slot-count=0", "--plan", str(plan))
 
 
 def check_forward(cluster, is_control):

@@ -52,7 +52,7 @@ def check_recovery(cluster, is_control):
         cluster.start_voter(f"device{index}")
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "`sweep` closes no channel")
     cluster.mine_blocks(EXPIRY_BLOCKS + EXPIRY_GAP_BLOCKS, 1, 0.15)
     is_closed = peers.is_funding_spent(incoming)

@@ -24,7 +24,7 @@ def check_close(cluster, is_control):
         cluster.call_ledger("simsetbehavior", behavior)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
 
     def mine_until_closed():
         cluster.mine_blocks(1)

@@ -63,11 +63,11 @@ def check_recovery(cluster, is_control):
         wait_until(lambda: cluster.mine_blocks(1) or peers.is_funding_spent(channel), 20, 0.5), "the peer did not close"
     )
     cluster.mine_blocks(6)
-    cluster.start_process("wait", "recover wait --dir rescue")
+    cluster.start_process("wait", "recover wait --slot-count 0 --dir rescue")
     print_log("`recover wait` exits with", mine_until_exit(cluster, "wait", 100), cluster.read_last_line("wait"))
     cluster.stop_process("wait")
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + PUSH_SAT - cluster.get_balance(DESTINATION)
     is_complete = cluster.read_last_line("sweep").startswith("Recovery is complete")

@@ -55,7 +55,7 @@ def check_recovery(cluster, is_control):
         cluster.start_voter(f"device{index}")
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     require_true(wait_until(mine_without_funding, 90, 0.5), "`recover sweep` did not end")
     require_true(peers.is_funding_spent(channel), "the funding confirmed during the sweep")
     cluster.mine_blocks(1)

@@ -13,7 +13,7 @@ def check_payout(cluster, is_control):
     cluster.freeze_devices([0, 1, 2])
     cluster.require_success(f"recover plan --dir rescue --destination {DESTINATION} --output plan.proposal --yes")
     cluster.approve_proposal("plan.proposal")
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = cluster.mine_until_exit("sweep", 120, 0.5)
     paid_sat = cluster.get_balance(DESTINATION)
     cluster.print_log("sweep", 4)

@@ -17,14 +17,14 @@ def check_changed_destination(cluster, is_control):
     cluster.approve_proposal("old.proposal")
     cluster.require_success("approval submit --dir device0 old.proposal")
     if not is_control:
-        cluster.start_process("old-sweep", "recover sweep --dir rescue --plan old.proposal")
+        cluster.start_process("old-sweep", "recover sweep --slot-count 0 --dir rescue --plan old.proposal")
         assert wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"] == 2)
         cluster.stop_processes(["old-sweep"])
 
     # docs/recovery.md, "The destination must change"
     cluster.require_success(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
     cluster.approve_proposal("new.proposal")
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan new.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan new.proposal")
     wait_until(lambda: cluster.read_file("logs/sweep.log").count("paid the wallet") == 2, 60)
     status = cluster.mine_until_exit("sweep", 40, 0.5)
     last_line = cluster.read_file("logs/sweep.log").splitlines()[-1]

@@ -25,7 +25,7 @@ def check_own_destination(cluster, is_control):
         result = cluster.run_command(command, is_logged=False)
         if result.status != 0:
             return True, expected, result.stderr.strip()
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = cluster.mine_until_exit("sweep", BLOCK_COUNT, 0.7)
     fee_sat = initial_sat - cluster.get_balance(cluster.wallet) - cluster.get_balance(cluster.reserve)
     payout_count = cluster.read_file("logs/sweep.log").count("paid the wallet")

@@ -46,7 +46,7 @@ def check_recovery(cluster, is_control):
         cluster.start_voter(f"device{index}")
     freeze_devices(cluster, DEVICE_INDEXES)
     is_listed = peers.outpoints[channel][0] in cluster.check_command("recover status --dir rescue")
-    output = cluster.check_command("recover wait --dir rescue")
+    output = cluster.check_command("recover wait --slot-count 0 --dir rescue")
     cluster.mine_blocks(1)
     require_true(not peers.is_funding_spent(channel), "the funding did not confirm")
     return (

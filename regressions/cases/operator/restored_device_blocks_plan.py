@@ -39,7 +39,7 @@ def check_plan(cluster, is_control):
             cluster.stop_process(name)
         freeze_devices(cluster, DEVICE_INDEXES, "first")
         approve_plan(cluster, DEVICE_INDEXES, "first", "first.plan")
-        cluster.start_process("first", "recover sweep --dir first --plan first.plan")
+        cluster.start_process("first", "recover sweep --slot-count 0 --dir first --plan first.plan")
     else:
         cluster.mine_blocks(48)
 

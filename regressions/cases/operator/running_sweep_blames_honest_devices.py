@@ -14,14 +14,14 @@ def check_fault_reports(cluster, is_control):
     cluster.freeze_devices([0, 1, 2])
     cluster.require_success(f"recover plan --dir rescue --destination {DESTINATION} --output old.proposal --yes")
     cluster.approve_proposal("old.proposal")
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan old.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan old.proposal")
     assert wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"] == 2)
     if is_control:
         cluster.stop_processes(["sweep"])
 
     cluster.require_success(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
     cluster.approve_proposal("new.proposal")
-    cluster.start_process("new-sweep", "recover sweep --dir rescue --plan new.proposal")
+    cluster.start_process("new-sweep", "recover sweep --slot-count 0 --dir rescue --plan new.proposal")
 
     def count_fault_reports():
         return cluster.read_file("logs/sweep.log").count("faulty voter")

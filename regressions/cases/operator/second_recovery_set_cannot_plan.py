@@ -70,7 +70,7 @@ def check_recovery(cluster, is_control):
             continue
         for index in devices:
             cluster.check_command(f"approval approve --dir device{index} --yes plan.proposal")
-        cluster.start_process("sweep", f"recover sweep --dir {directory} --plan plan.proposal")
+        cluster.start_process("sweep", f"recover sweep --slot-count 0 --dir {directory} --plan plan.proposal")
         require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
         break
     paid_sat = cluster.get_balance(DESTINATION)

@@ -19,7 +19,7 @@ def check_close(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 400 if is_control else 510})
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = mine_until_exit(cluster, "sweep", 2000)
     is_closed = peers.is_funding_spent(channel)
     return (

@@ -25,7 +25,7 @@ def check_payout(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 100, "mining_sat_per_vb": 0 if is_control else 100})
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "the sweep signed no commitment")
     cluster.mine_blocks(6, 1, 0.5)
     is_abandoned = any(

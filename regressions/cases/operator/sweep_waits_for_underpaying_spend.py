@@ -30,7 +30,7 @@ def check_payout(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 12, "estimate_sat_per_vb": 12})
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = mine_until_exit(cluster, "sweep", 600)
     wallet_sat, withdrawn_sat, paid_sat = map(cluster.get_balance, (cluster.wallet_address, RECIPIENT, DESTINATION))
     return (

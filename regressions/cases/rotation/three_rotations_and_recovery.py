@@ -67,7 +67,7 @@ def recover_funds(cluster, funding):
     cluster.mine_blocks(3)
     freeze_devices(cluster, RECOVERY_DEVICES)
     approve_plan(cluster, RECOVERY_DEVICES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "`sweep` closes no channel")
     require_true(mine_until_exit(cluster, "sweep", 3000, 0.03) == 0, "`recover sweep` did not succeed")
     return cluster.get_balance(DESTINATION) - initial_sat

@@ -24,7 +24,7 @@ use super::{FundingStatus, Recovery};
 use crate::AdminError;
 
 /// Slots are used in ascending order, so the first batch is small and has most channels.
-pub(super) const FIRST_BATCH_SLOT_COUNT: Slot = 16_384;
+const FIRST_BATCH_SLOT_COUNT: Slot = 16_384;
 /// Each batch costs one pass over the UTXO set, and its request must stay below bitcoind's 32 MiB.
 const MAX_BATCH_SCRIPT_COUNT: Slot = 262_144;
 /// The keys of this many slots are derived without the thread pool.

@@ -6,22 +6,16 @@ use std::sync::Arc;
 use lnquorum_client::SlotRecord;
 use lnquorum_protocol::{Operation, Slot, SlotState};
 
-use super::key_search::FIRST_BATCH_SLOT_COUNT;
 use super::{FundingStatus, Recovery};
 use crate::AdminError;
 
 impl Recovery {
-    /// Returns the default slot count of the search by key. One of any K intact devices has voted on
-    /// each certified opening, so they need to search only up to their last pending one.
-    pub(super) fn count_searched_slots(&self) -> Slot {
-        if !self.lost_devices.is_empty() || !self.has_records() {
-            return self.limits.get_limits().max_slot_count;
-        }
-        // Under formats 1 to 3, a node may have started again on devices that were all wiped.
-        if self.records.is_empty() {
-            return FIRST_BATCH_SLOT_COUNT.min(self.limits.get_limits().max_slot_count);
-        }
-        (self.iter_pending_openings().last()).map_or(0, |record| record.slot.saturating_add(1))
+    /// Returns the slot count of the search by key, which includes each pending opening. The default is
+    /// all slots, because K old disks look intact, and lack every later channel.
+    pub(super) fn count_searched_slots(&self, requested_count: Option<Slot>) -> Slot {
+        let last_opening = self.iter_pending_openings().last();
+        (requested_count.unwrap_or_else(|| self.limits.get_limits().max_slot_count))
+            .max(last_opening.map_or(0, |record| record.slot.saturating_add(1)))
     }
 
     pub(super) fn iter_pending_openings(&self) -> impl Iterator<Item = &SlotRecord> {

@@ -31,7 +31,7 @@ pub struct SweepOptions {
     /// planned closes, until `confirmation_depth` blocks have confirmed none. The fee reserve also
     /// waits for the planned channels with HTLCs.
     pub drains_early: bool,
-    /// The key slots to search; by default all that can have a channel without a certified record.
+    /// The key slots to search; by default all. The slot of each pending opening is searched too.
     pub slot_count: Option<Slot>,
 }
 
@@ -82,7 +82,7 @@ impl Recovery {
         report: impl FnMut(&Progress),
     ) -> Result<Progress, AdminError> {
         let (sender, search_progress) = watch::channel(None);
-        let slot_count = (options.slot_count).unwrap_or_else(|| self.count_searched_slots());
+        let slot_count = self.count_searched_slots(options.slot_count);
         let search = KeySearch::new(self, slot_count).run(sender);
         let result = tokio::select! {
             biased;

@@ -88,8 +88,8 @@ struct SweepArgs {
     /// address is then asked to force close.
     #[arg(long, value_name = "DIR")]
     node_dir: Option<PathBuf>,
-    /// The key slots to search for channels without a record [default: up to the last pending opening,
-    /// or max_slot_count if a device has lost its state].
+    /// The key slots to search for channels without a record [default: max_slot_count]. 0 suffices if
+    /// no device has a lost or old disk.
     #[arg(long, value_name = "COUNT")]
     slot_count: Option<u32>,
 }

@@ -151,7 +151,7 @@ impl System {
         let recovery = recovery.await?;
         let (simulation, is_finished) = (self.simulation.clone(), run.is_finished.clone());
         let options = SweepOptions {
-            slot_count: None,
+            slot_count: Some(0),
             plan: run.plan.clone(),
             drains_early: run.drains_early,
         };

@@ -163,6 +163,7 @@ impl RecoveryTest {
         let mut arguments = vec![
             "recover".into(),
             if has_plan { "sweep" } else { "wait" }.into(),
+            "--slot-count=0".into(),
             format!("--dir={}", self.directory.join("recovery").display()),
         ];
         arguments
@@ -537,7 +538,7 @@ async fn a_plan_takes_later_states_from_other_voters_and_consoles_refuse_the_sta
     approve_file(&test.directory, "plan", &[0, 1]);
     assert_command_fails(
         &test.directory,
-        "recover sweep --dir recovery --plan plan",
+        "recover sweep --slot-count 0 --dir recovery --plan plan",
         "2 of 3 approvals",
     );
     approve_file(&test.directory, "plan", &[2]);

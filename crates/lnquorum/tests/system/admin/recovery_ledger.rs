@@ -85,7 +85,9 @@ impl LedgerRecovery {
     fn start_sweep(&mut self) {
         let cluster = &mut self.fixture.cluster;
         let directory = cluster.directory().display();
-        let arguments = format!("recover sweep --dir={directory}/recovery --plan={directory}/plan");
+        let arguments = format!(
+            "recover sweep --slot-count=0 --dir={directory}/recovery --plan={directory}/plan"
+        );
         cluster.kill(SWEEP);
         cluster.spawn("sweep", arguments.split(' ')).unwrap();
     }

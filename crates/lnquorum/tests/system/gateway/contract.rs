@@ -297,7 +297,7 @@ async fn recovery_claims_an_htlc_whose_preimage_is_recorded() {
     }
     let build_option = |name, file| format!("--{name}={}", directory.join(file).display());
     let (rescue, plan) = (build_option("dir", "rescue"), build_option("plan", "plan"));
-    let arguments = ["recover", "sweep", &rescue, &plan];
+    let arguments = ["recover", "sweep", "--slot-count=0", &rescue, &plan];
     fixture.cluster.spawn("sweep", arguments).unwrap();
     check_claim(&fixture).await;
 }

@@ -145,6 +145,7 @@ async fn recover_channels(count: usize) {
     let arguments = vec![
         "recover".into(),
         "sweep".into(),
+        "--slot-count=0".into(),
         format!("--dir={path}/recovery"),
         format!("--plan={path}/plan"),
     ];

@@ -48,7 +48,8 @@ impl Testbed {
         );
         approve_file(&directory, "plan", &DEVICES);
         let path = directory.display();
-        let arguments = format!("recover sweep --dir={path}/recovery --plan={path}/plan");
+        let arguments =
+            format!("recover sweep --slot-count=0 --dir={path}/recovery --plan={path}/plan");
         self.cluster.spawn("sweep", arguments.split(' ')).unwrap();
         let status = wait_for_value("the end of the sweep", || {
             self.mine(4);

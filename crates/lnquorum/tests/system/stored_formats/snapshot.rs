@@ -199,6 +199,14 @@ fn set_coordinator_addresses(path: &Path, addresses: &CoordinatorConfig) {
 pub fn spawn_sweep(cluster: &mut LocalCluster) -> Process {
     let build_path = |name| cluster.directory().join(name).display().to_string();
     let (directory, plan) = (build_path(RESCUE_DIRECTORY), build_path(PLAN_FILE));
-    let arguments = ["recover", "sweep", "--dir", &directory, "--plan", &plan];
+    let arguments = [
+        "recover",
+        "sweep",
+        "--slot-count=0",
+        "--dir",
+        &directory,
+        "--plan",
+        &plan,
+    ];
     cluster.spawn("sweep", arguments).unwrap()
 }

@@ -28,6 +28,9 @@ A watchtower visits every channel's HTLCs after each read, and writes one small 
 
 [A later fix](late_preimage_at_watchtower.md) covers preimages that a watchtower first learns after that height.
 
+If only a certified state had the preimage, a lost file still made it late. So a watchtower also records each preimage at the voters that it has at two polls
+(`watchtower_keeps_the_stake_of_a_timely_preimage_without_its_file`).
+
 ## Tests
 
 `regressions/cases/onchain/restart_forgets_claimable_htlc.py`; in `hostile_node::anchor_attacks`, `watchtower_keeps_the_stake_of_a_timely_preimage_across_an_outage` and

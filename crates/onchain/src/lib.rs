@@ -30,6 +30,7 @@ mod mutual_close;
 mod outputs;
 mod payout;
 mod preemption;
+mod preimage_records;
 mod preimages;
 mod query;
 mod record;

@@ -1,14 +1,12 @@
 //! When the resolver leaves a channel to its mutual close.
 
-use std::sync::Arc;
-
 use bitcoin::{Transaction, Txid};
 use lnquorum_ledger::{RpcClient, RpcError};
 use lnquorum_protocol::Channel;
 
 use crate::OnChainError;
 use crate::mempool::find_transaction;
-use crate::tracker::{ConflictPolicy, Restoration, TrackedSpend, Tracker};
+use crate::tracker::{ConflictPolicy, TrackedSpend, Tracker};
 
 /// A mutual close has no HTLC and so no deadline. One that is expected to confirm within about a
 /// day returns the funds no later than a force close, whose contest delay is at least as long.
@@ -47,18 +45,12 @@ pub(super) async fn adopt_mutual_close(
         && is_mutual_close(channel, &transaction)
     {
         tracker
-            .adopt_spend(build_announced_spend(transaction))
+            .adopt_spend(TrackedSpend::for_announcement(
+                transaction,
+                ConflictPolicy::Replace,
+            ))
             .await;
     }
-}
-
-/// After an eviction, the resolver's next pass chooses between this close and a commitment.
-fn build_announced_spend(transaction: Transaction) -> TrackedSpend {
-    TrackedSpend::new(
-        transaction,
-        ConflictPolicy::Replace,
-        Arc::new(Restoration::Denied),
-    )
 }
 
 /// Broadcasts the mutual close `disconnected`, which a reorganization has removed from the chain.
@@ -69,7 +61,7 @@ pub(super) async fn restore_mutual_close(
     let transaction = disconnected
         .ok_or_else(|| OnChainError::AwaitingBlock("the mempool has no mutual close".into()))?;
     let txid = transaction.compute_txid();
-    let spend = build_announced_spend(transaction.clone());
+    let spend = TrackedSpend::for_announcement(transaction.clone(), ConflictPolicy::Replace);
     match (tracker.submit_spend(spend, None).await).map_err(OnChainError::from) {
         Err(error) if !error.is_unavailable() => Err(OnChainError::AwaitingBlock(format!(
             "the mempool rejects mutual close {txid}: {error}"

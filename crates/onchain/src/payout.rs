@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Script, ScriptBuf, Transaction, Txid};
 use lnquorum_ledger::MempoolEntry;
@@ -18,7 +17,7 @@ use lnquorum_protocol::{Limits, RecoveryPlan};
 
 use crate::fees::{FeeTarget, compute_fee_sat};
 use crate::mempool::find_spender;
-use crate::tracker::{ConflictPolicy, Restoration, TrackedSpend};
+use crate::tracker::{ConflictPolicy, TrackedSpend};
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
 
@@ -149,11 +148,8 @@ impl DrainPass<'_> {
         let target = build_target(self.feerate);
         // The sweep waits for each of these, but a payout to a superseded destination should not confirm.
         if !is_payout || original.output[0].script_pubkey == *self.destination {
-            (self
-                .wallet
-                .tracker
-                .adopt_spend(build_announced_spend(original.clone())))
-            .await;
+            let spend = TrackedSpend::for_announcement(original.clone(), ConflictPolicy::Yield);
+            self.wallet.tracker.adopt_spend(spend).await;
         }
         if is_payout {
             if self
@@ -278,21 +274,12 @@ impl DrainPass<'_> {
             account,
         };
         let transaction = wallet.backend.sign_spend(request).await?;
-        let spend = build_announced_spend(transaction);
+        let spend = TrackedSpend::for_announcement(transaction, ConflictPolicy::Yield);
         let txid = wallet.tracker.submit_spend(spend, replaced_txid).await?;
         lease.record_spend();
         self.drain.payout_txids.push(txid);
         Ok(true)
     }
-}
-
-/// After an eviction, the next [`Wallet::drain`] pays the inputs out at the current estimate.
-fn build_announced_spend(transaction: Transaction) -> TrackedSpend {
-    TrackedSpend::new(
-        transaction,
-        ConflictPolicy::Yield,
-        Arc::new(Restoration::Denied),
-    )
 }
 
 /// Returns the subset of `inputs` that pays the most to the destination within `limits`, and its fee.

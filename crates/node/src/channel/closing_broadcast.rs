@@ -54,8 +54,7 @@ impl ChannelTask {
         closer: Side,
         transaction: Transaction,
     ) -> Result<(), Interruption> {
-        let owner = Arc::new(Restoration::Denied);
-        let spend = TrackedSpend::new(transaction.clone(), ConflictPolicy::Replace, owner);
+        let spend = TrackedSpend::for_announcement(transaction.clone(), ConflictPolicy::Replace);
         let result = self
             .node
             .onchain

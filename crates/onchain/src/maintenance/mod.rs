@@ -20,6 +20,7 @@ pub(super) use self::view::ReserveRecords;
 use self::view::ReserveView;
 use crate::OnChainError;
 use crate::scheduler::Scheduler;
+use crate::tracker::{ConflictPolicy, TrackedSpend};
 
 /// The factor by which a missed block raises the feerate, in percent.
 const BUMP_PERCENT: u64 = 125;
@@ -106,7 +107,14 @@ impl<'a> Maintainer<'a> {
         }
         // A broadcast without an answer may have succeeded.
         self.fees.record_fee(height, inputs, fee_sat, total_sat);
-        rpc.send_transaction(&transaction).await?;
+        let spend = TrackedSpend::for_announcement(transaction.clone(), ConflictPolicy::Yield);
+        let replaced_txid = spends.maintenance.map(|(txid, _)| txid);
+        (self
+            .scheduler
+            .wallet
+            .tracker
+            .submit_spend(spend, replaced_txid))
+        .await?;
         lease.record_spend();
         tracing::info!(
             txid = %transaction.compute_txid(),
@@ -132,8 +140,11 @@ impl<'a> Maintainer<'a> {
         let mut spends = MempoolSpends::default();
         for (txid, inputs) in inputs_by_txid {
             if spends.maintenance.is_none()
-                && self.is_maintenance(&rpc.get_transaction(txid).await?, &inputs)
+                && let transaction = rpc.get_transaction(txid).await?
+                && self.is_maintenance(&transaction, &inputs)
             {
+                let spend = TrackedSpend::for_announcement(transaction, ConflictPolicy::Yield);
+                self.scheduler.wallet.tracker.adopt_spend(spend).await;
                 spends.maintenance = Some((txid, inputs));
             } else {
                 spends.held_outpoints.extend(inputs);

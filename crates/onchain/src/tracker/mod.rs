@@ -91,6 +91,14 @@ impl TrackedSpend {
         }
     }
 
+    /// Returns a spend that is only announced. After an eviction, the caller chooses what replaces it.
+    pub fn for_announcement(
+        version: impl Into<SpendVersion>,
+        conflict_policy: ConflictPolicy,
+    ) -> Self {
+        Self::new(version, conflict_policy, Arc::new(Restoration::Denied))
+    }
+
     /// Adds a version that is submitted if the ledger rejects all earlier ones.
     pub fn with_fallback(mut self, transaction: Transaction) -> Self {
         self.txids.push(transaction.compute_txid());

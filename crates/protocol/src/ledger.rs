@@ -27,7 +27,7 @@ pub struct ConfirmedSpend {
     pub depth: u32,
 }
 
-/// The most outputs in a `Response::ReserveOutputs`.
+/// The most outputs of one account in a `Response::ReserveOutputs`.
 pub const MAX_LISTED_OUTPUT_COUNT: usize = 1000;
 
 /// A process's own view of the best chain. Calls never block on I/O.

@@ -1,10 +1,11 @@
-"""Opens, updates, reconnects and force-closes a channel through `lnquorum gateway`.
+"""Opens, updates, reconnects and force-closes a channel through `lnquorum gateway`, and receives a payment on it.
 
 Usage: python channel_lifecycle.py PATH_TO_LNQUORUM [PROBE_COUNT]
 
-The program holds no key and does no cryptography. Its peer checks every signature and secret.
+The program holds no channel key and computes no signature. Its peer checks every signature and secret.
 """
 
+import hashlib
 import os
 import statistics
 import struct
@@ -23,6 +24,8 @@ api, services = grpc.protos_and_services("lnquorum.proto")
 
 FUNDING_SAT, DEPOSIT_SAT, FUNDING_FEE_SAT, FEERATE_PER_KW = 1_000_000, 2_000_000, 1_000, 0
 PROBE_HASH, PROBE_EXPIRY = b"lnquorum probe without preimage.", 1_000
+# The push gives the peer a balance to pay from. The payment is below the dust limit, so it needs no HTLC signatures.
+PUSH_MSAT, PAYMENT_MSAT, PAYMENT_EXPIRY = 20_000_000, 100_000, 1_000
 KEY_NAMES = ["funding_key", "revocation_basepoint", "payment_basepoint", "delayed_payment_basepoint", "htlc_basepoint"]
 CONFIG = api.PartyConfig(
     dust_limit_sat=354,
@@ -87,7 +90,7 @@ class Node:
         self.peer.send_message(
             bolt.OPEN_CHANNEL,
             info.chain_hash + temporary_id,
-            struct.pack(">QQQQ", FUNDING_SAT, 0, CONFIG.dust_limit_sat, CONFIG.max_htlc_value_in_flight_msat),
+            struct.pack(">QQQQ", FUNDING_SAT, PUSH_MSAT, CONFIG.dust_limit_sat, CONFIG.max_htlc_value_in_flight_msat),
             struct.pack(">QQI", CONFIG.channel_reserve_sat, CONFIG.htlc_minimum_msat, FEERATE_PER_KW),
             struct.pack(">HH", CONFIG.to_self_delay, CONFIG.max_accepted_htlcs),
             *(getattr(ours.keys, name) for name in KEY_NAMES),
@@ -111,6 +114,8 @@ class Node:
             is_funder=True,
             funding_outpoint=funding,
             funding_sat=FUNDING_SAT,
+            push_msat=PUSH_MSAT,
+            push_approval=self.sandbox.approve_act("push", "--slot", self.slot, "--amount-msat", PUSH_MSAT),
             feerate_per_kw=FEERATE_PER_KW,
             holder_config=CONFIG,
             counterparty_config=api.PartyConfig(
@@ -177,6 +182,23 @@ class Node:
         self.send_commitment(number + 1, [])
         self.call("ValidateCounterpartyRevocation", slot=self.slot, **self.receive_revocation(number))
 
+    def receive_payment(self, number: int) -> None:
+        """Makes two updates, from commitment `number` on: the peer offers an HTLC, and we fulfill it."""
+        preimage = os.urandom(32)
+        self.sandbox.request_payment(self.channel_id, hashlib.sha256(preimage).digest(), PAYMENT_MSAT, PAYMENT_EXPIRY)
+        addition = self.peer.receive_message(bolt.UPDATE_ADD_HTLC).read_bytes(84)
+        htlc_id, amount_msat, payment_hash, cltv_expiry = struct.unpack(">32xQQ32sI", addition)
+        htlc = api.AddHtlc(amount_msat=amount_msat, payment_hash=payment_hash, cltv_expiry=cltv_expiry)
+        self.receive_commitment(number, [api.Update(add=htlc)], None)
+        self.send_commitment(number, [])
+        self.call("ValidateCounterpartyRevocation", slot=self.slot, **self.receive_revocation(number - 1))
+
+        # Reveal the preimage only after OK. After FAILED_PRECONDITION, fail every part.
+        self.call("SettlePayment", preimage=preimage, parts=[api.PaymentPart(slot=self.slot, htlc_id=htlc_id)])
+        fulfillment = api.Update(fulfill=api.FulfillHtlc(htlc_id=htlc_id, preimage=preimage))
+        self.send_commitment(number + 1, [fulfillment], (bolt.UPDATE_FULFILL_HTLC, htlc_id.to_bytes(8) + preimage))
+        self.receive_commitment(number + 1, [], self.receive_revocation(number))
+
     def receive_commitment(self, number: int, updates: list[object], revocation: dict[str, object] | None) -> None:
         commitment = self.peer.receive_message(bolt.COMMITMENT_SIGNED)
         commitment.read_bytes(32 + 64 + 2)
@@ -242,6 +264,8 @@ def main(executable: str, probe_count: int) -> None:
         node.reconnect()
         node.send_probe(probe_count)
         print("reconnected, and made another update")
+        node.receive_payment(2 * probe_count + 3)
+        print(f"received a payment of {PAYMENT_MSAT} msat")
         print(f"the ledger accepted our commitment {node.force_close()}")
 
 

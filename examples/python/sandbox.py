@@ -22,10 +22,33 @@ CONTROL_PREAMBLE = b"lnqpeer\x02" + struct.pack("<II", 0, 1)
 
 @dataclass
 class Sandbox:
+    executable: str
+    directory: Path
     gateway_address: str
     credentials_directory: Path
     ledger_url: str
     peer_listener: socket.socket
+    peer_control: socket.socket
+
+    def approve_act(self, *act: object) -> bytes:
+        """Returns the content of a proposal file that three devices have approved."""
+
+        def run_approval(command: str, device_index: int, *arguments: object) -> None:
+            arguments = ("approval", command, "--dir", self.directory / f"device{device_index}", *arguments)
+            subprocess.run([self.executable, *map(str, arguments)], check=True, capture_output=True, timeout=TIMEOUT_S)
+
+        path = self.directory / "act.proposal"
+        run_approval("propose", 0, "--output", path, *act)
+        for device_index in range(3):
+            run_approval("approve", device_index, "--yes", path)
+        return path.read_bytes()
+
+    def request_payment(self, channel_id: bytes, payment_hash: bytes, amount_msat: int, cltv_expiry: int) -> None:
+        """Has the peer offer an HTLC: `Command::Channel` with `ChannelAction::AddHtlc`, in Borsh."""
+        command = struct.pack(
+            "<B32sBQ?32sQI?", 1, channel_id, 0, 0, True, payment_hash, amount_msat, cltv_expiry, False
+        )
+        self.peer_control.sendall(struct.pack(">I", len(command)) + command)
 
     def call_ledger(self, method: str, *params: object) -> Any:
         body = json.dumps({"id": 0, "method": method, "params": params}).encode()
@@ -61,5 +84,6 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
         arguments = ["--node", node_address, "--node-id", bolt.NODE_ID.hex(), "--ledger-url", ledger_url]
         host, port = next(start_process("sim-peers", *arguments)).split(":")
         # The peers run while a controller is connected.
-        stack.enter_context(socket.create_connection((host, int(port)))).sendall(CONTROL_PREAMBLE)
-        yield Sandbox(gateway_address, node_directory / "gateway", ledger_url, listener)
+        control = stack.enter_context(socket.create_connection((host, int(port))))
+        control.sendall(CONTROL_PREAMBLE)
+        yield Sandbox(executable, directory, gateway_address, node_directory / "gateway", ledger_url, listener, control)

@@ -1,0 +1,77 @@
+"""Forwards that are in flight during an upgrade must be claimed, also if the node then turns hostile.
+
+With --upgrade the cluster starts under LNQUORUM_OLD_BIN, a release without fee outputs; otherwise it only restarts.
+The wallet is empty. The node stops for good once each forward has its budgets, or with --at-once before it has
+started. The next peer then claims the forwards on the ledger, at a feerate that is 50 times the earlier one.
+"""
+
+import os
+import sys
+
+from deployment import VOTERS, Peers, log, run_check, wait_until
+
+os.environ["LNQUORUM_FEE_OUTPUTS"] = "1"
+IS_UPGRADE = "--upgrade" in sys.argv
+FORWARDS_SAT = [400_000, 900_000]
+PUSH_SAT = 2_000_000
+# Below the smallest forward, so that no loss of one passes for fees.
+MAX_FEE_SAT = 300_000
+
+
+def sum_balances_sat(cluster):
+    return sum(
+        int(cluster.require_success(f"wallet balance --dir operator {option}")) for option in ("", "--fee-reserve")
+    )
+
+
+def check_upgrade(cluster, is_control):
+    cluster.start_funded(wallet_outputs=())
+    initial_sat = sum_balances_sat(cluster)
+    peers = Peers(cluster, 2)
+    incoming, outgoing = peers.open_channels([(0, 5_000_000, 0), (1, 5_000_000, PUSH_SAT)])
+    payment_ids = [peers.hold_forward(incoming, outgoing, sat, expiry_blocks=40) for sat in FORWARDS_SAT]
+    incoming_expiry = cluster.get_height() + 90
+    assert wait_until(lambda: all(peers.get_snapshot(channel)["is_idle"] for channel in (incoming, outgoing)))
+
+    cluster.stop_processes(["node", *cluster.watchtowers, *VOTERS])
+    cluster.binaries = cluster.new_binaries
+    cluster.start_participants(VOTERS + cluster.watchtowers)
+    if "--at-once" not in sys.argv:
+        cluster.start_participants(["node"])
+        for _ in range(12):
+            if wait_until(lambda: cluster.get_status()["fee_reserve"]["missing_budget_count"] == 0, 2):
+                break
+            cluster.mine_blocks(1)
+        else:
+            return False, "each forward gets its budgets", cluster.get_status()["problems"]
+        log(cluster.require_success("status --dir node"))
+    if not is_control:
+        cluster.stop_processes(["node"])
+    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
+    peers.set_offline(1)
+    for payment_id in payment_ids:
+        peers.resolve_htlc(outgoing, payment_id)
+    peers.broadcast_commitment(outgoing)
+    # Nothing is due between the claims of the forwards and the close of the incoming channel.
+    for height in [*range(cluster.get_height() + 1, cluster.get_height() + 7), *range(incoming_expiry - 20, incoming_expiry + 3)]:
+        peers.claim_htlcs(outgoing)
+        peers.claim_htlcs(incoming)
+        cluster.mine_blocks(height - cluster.get_height())
+        wait_until(lambda: is_watchtower_current(cluster), 10)
+    if is_control:
+        peers.broadcast_commitment(incoming)
+    expected_sat = initial_sat + PUSH_SAT
+    for _ in range(12):
+        cluster.call_ledger("simmine", 30)
+        if wait_until(lambda: sum_balances_sat(cluster) >= expected_sat - MAX_FEE_SAT, 1):
+            break
+    missing_sat = expected_sat - sum_balances_sat(cluster)
+    return missing_sat <= MAX_FEE_SAT, "only fees are lost", f"{missing_sat} sat are missing"
+
+
+def is_watchtower_current(cluster):
+    passes = [watchtower["last_pass"] for watchtower in cluster.get_status("operator")["watchtowers"]]
+    return any(last_pass and last_pass["height"] == cluster.get_height() for last_pass in passes)
+
+
+run_check(check_upgrade, binary_variable="LNQUORUM_OLD_BIN" if IS_UPGRADE else "LNQUORUM_BIN")

@@ -177,16 +177,19 @@ fn list_economic_inputs(
 }
 
 /// Returns the outputs of the pool that the transaction may spend. The others total at least
-/// `backing_sat`: unconfirmed change pays for no claim.
+/// `backing_sat`, because a claim must replace the transaction to get one of its inputs. If that leaves
+/// none, it returns the largest: without fee outputs, no HTLC gets a budget.
 fn select_pool_outputs(view: &ReserveView, terms: &FeeTerms) -> Vec<WalletInput> {
-    let mut outputs = list_economic_inputs(&view.pool_outputs, view, terms);
+    let outputs = list_economic_inputs(&view.pool_outputs, view, terms);
     let mut usable_sat = sum_values_sat(&outputs).saturating_sub(view.backing_sat);
-    outputs.retain(|input| {
+    let usable = outputs.iter().copied().filter(|input| {
         let rest_sat = usable_sat.checked_sub(input.value_sat);
         rest_sat.inspect(|sat| usable_sat = *sat).is_some()
     });
-    outputs.truncate(MAX_POOL_INPUT_COUNT);
-    outputs
+    match Vec::from_iter(usable.take(MAX_POOL_INPUT_COUNT)) {
+        usable if usable.is_empty() => outputs.into_iter().take(1).collect(),
+        usable => usable,
+    }
 }
 
 fn sum_values_sat(inputs: &[WalletInput]) -> u64 {

@@ -152,6 +152,13 @@ fn outputs_that_back_older_htlcs_or_pay_for_a_claim_stay_unspent() {
     view.held_outpoints.insert(view.pool_outputs[2].outpoint);
     let (_, inputs, _) = plan_with_total(&view, build_terms(1), TOTAL_SAT).unwrap();
     assert_eq!(inputs, [view.pool_outputs[0], view.pool_outputs[3]]);
+
+    view.pool_outputs.truncate(1);
+    let created_sat: u64 = list_created_values_sat(&view, 1).iter().sum();
+    assert!(
+        (2_400_000..2_500_000).contains(&created_sat),
+        "{created_sat}"
+    );
 }
 
 #[test]

@@ -5,7 +5,7 @@ use lnquorum_node::control::{AccountKind, EntryKind};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Limits};
 use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::cluster::{ClusterOptions, Process};
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
@@ -23,8 +23,10 @@ struct Wallet {
 
 impl Wallet {
     async fn start() -> Self {
-        let fixture =
-            Fixture::start_with(|options| options.funds_fee_reserve = false, |_| {}).await;
+        let configure_cluster = |options: &mut ClusterOptions| {
+            (options.funds_fee_reserve, options.limits.uses_fee_outputs) = (false, true)
+        };
+        let fixture = Fixture::start_with(configure_cluster, |_| {}).await;
         let directory = CoordinatorDirectory::load(fixture.cluster.directory()).unwrap();
         let cluster = Cluster::new(directory.manifest).unwrap();
         Self { fixture, cluster }
@@ -84,10 +86,14 @@ impl Wallet {
             let balance = self.fixture.ledger.get_balance(script).await;
             balance.unwrap().to_sat()
         };
+        let mut reserve_sat = 0;
+        for account in Account::RESERVE {
+            reserve_sat += read(self.cluster.get_script(account)).await;
+        }
         [
             read(&address.assume_checked().script_pubkey()).await,
             read(self.cluster.get_script(Account::Wallet)).await,
-            read(self.cluster.get_script(Account::FeeReserve)).await,
+            reserve_sat,
         ]
     }
 }
@@ -353,14 +359,14 @@ async fn console_shows_the_transfer_of_a_withdrawal_from_the_reserve() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn split_of_the_reserve_is_reported_by_withdraw_and_in_the_history() {
+async fn maintenance_is_reported_by_withdraw_and_in_the_history() {
     let deposit_sat = Limits::default().fee_reserve_sat;
     let mut wallet = Wallet::start().await;
     (wallet.deposit_outputs(Account::FeeReserve, 1, deposit_sat)).await;
     wallet.approve_withdrawal("before", "--all --fee-reserve");
     (wallet.fixture.cluster.start(Process::Watchtower)).unwrap();
     let ledger = &wallet.fixture.ledger;
-    wait_until("the split", async || {
+    wait_until("the maintenance", async || {
         (ledger.get_mempool_size().await.unwrap() == 1).then_some(())
     })
     .await;
@@ -372,7 +378,7 @@ async fn split_of_the_reserve_is_reported_by_withdraw_and_in_the_history() {
     let reserve_sat = wallet.read_balances_sat().await[2];
     let fee_msat = (deposit_sat - reserve_sat) as i64 * 1000;
     assert!((1..=25_000_000).contains(&fee_msat), "{fee_msat}");
-    let entries = wait_until("the entry of the split", async || {
+    let entries = wait_until("the entry of the maintenance", async || {
         let mut entries = read_history(&wallet.fixture, "").await;
         entries.retain(|entry| entry.account == AccountKind::FeeReserve && entry.amount_msat != 0);
         (entries.len() == 2).then_some(entries)
@@ -380,8 +386,8 @@ async fn split_of_the_reserve_is_reported_by_withdraw_and_in_the_history() {
     .await;
     let total_msat: i64 = entries.iter().map(|entry| entry.amount_msat).sum();
     assert_eq!(total_msat, reserve_sat as i64 * 1000);
-    let split = (entries.iter()).find(|entry| entry.kind == EntryKind::Transfer);
-    assert_eq!(split.unwrap().fee_msat, -fee_msat);
+    let transfer = (entries.iter()).find(|entry| entry.kind == EntryKind::Transfer);
+    assert_eq!(transfer.unwrap().fee_msat, -fee_msat);
     wait_until("a status without a problem", async || {
         let outcome = run_command(wallet.fixture.cluster.directory(), "status --dir node").await;
         (outcome.stdout)
@@ -390,11 +396,15 @@ async fn split_of_the_reserve_is_reported_by_withdraw_and_in_the_history() {
     })
     .await;
 
+    let act = format!("withdrawal --address {DESTINATION} --all --fee-reserve");
+    let arguments = format!("approval propose --dir operator --output unused {act}");
+    (run_command(wallet.fixture.cluster.directory(), &arguments).await)
+        .assert_status(0, "9488000 sat of the fee reserve are in fee outputs");
     wallet.approve_withdrawal("after", "--all --fee-reserve");
     let outcome = wallet.run_withdrawal("after").await;
     let fee_sat = wallet.confirm_transactions(outcome).await;
     assert_eq!(
         wallet.read_balances_sat().await,
-        [reserve_sat - fee_sat, 0, 0]
+        [reserve_sat - 9_488_000 - fee_sat, 0, 9_488_000]
     );
 }

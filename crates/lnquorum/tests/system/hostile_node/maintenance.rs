@@ -4,15 +4,16 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_protocol::fee_outputs::{FeeOutputPlan, OutputClass};
 use lnquorum_protocol::spend::{Account, Maintenance, Purpose, SpendRequest, WalletInput};
 use lnquorum_protocol::{
-    Act, BudgetTarget, FeeOutput, MAX_RETIREMENT_OUTPUT_COUNT, Operation, PAYMENT_SLOT, Rule,
-    Withdrawal, WithdrawalPart,
+    Act, BudgetRequest, BudgetTarget, FeeOutput, MAX_RETIREMENT_OUTPUT_COUNT, Operation,
+    PAYMENT_SLOT, Rule, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{Ledger, TransactionReport};
 use lnquorum_testkit::mutation::Mutant;
-use lnquorum_testkit::script::Coordinator;
+use lnquorum_testkit::script::{Coordinator, build_add};
 
+use super::allowance_attacks::amend_limits;
 use super::anchor_attacks::assert_broken_rule;
 use super::testbed::*;
 use crate::command::wait_until;
@@ -294,6 +295,51 @@ fn plan_of_a_hostile_node_creates_nothing_beyond_the_total() {
     testbed.mine_watched_blocks(1);
     let created_sat = testbed.get_account_balance_sat(Account::FeeOutput) - testbed.fee_output_sat;
     assert_eq!(created_sat, 0, "outputs beyond the total");
+}
+
+/// The node binds outputs in each way that it can, and an honest one then takes over.
+#[test]
+fn all_fee_outputs_return_to_the_pool_after_a_hostile_node() {
+    let testbed = &mut start_testbed(true);
+    testbed.start_forward().unwrap();
+    let distant_expiry = 100_000;
+    (testbed.receive_update(1, build_add(1, AMOUNT_MSAT, distant_expiry, ()))).unwrap();
+    let mut outputs = testbed.node.list_free_outputs();
+    let mut build_request = |target| {
+        let outputs = vec![outputs.pop().unwrap()];
+        Operation::RequestBudget(BudgetRequest { target, outputs })
+    };
+    let requests = [0, 1].map(|htlc_id| build_request(BudgetTarget::Incoming { htlc_id }));
+    testbed.node.submit(1, requests.into()).unwrap();
+    // One output of this retirement is in an admitted budget, so nothing admits it.
+    let Operation::RequestBudget(mut retirement) = build_request(BudgetTarget::Retirement) else {
+        unreachable!()
+    };
+    (retirement.outputs).extend(&testbed.node.get_state(1).unwrap().budgets[0].outputs);
+    (testbed.submit(PAYMENT_SLOT, Operation::RequestBudget(retirement))).unwrap();
+    let request = build_request(BudgetTarget::Incoming { htlc_id: 0 });
+    let step = testbed.node.prepare_step(1, vec![request]);
+    testbed.node.collect_votes(&step);
+    amend_limits(testbed, |limits| limits.fee_reserve_sat = 0);
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    testbed.operator_sat -= 20_000;
+    let outcome = testbed.resolve_channels();
+    assert!(outcome.find_loss().is_none(), "{outcome:?}");
+
+    testbed.cluster.start(Process::Node).unwrap();
+    for _ in 0..10 {
+        testbed.mine_watched_blocks(1);
+        let [_, reserve_sat] = testbed.get_balances_sat();
+        if testbed.get_account_balance_sat(Account::FeeReserve) == reserve_sat {
+            return assert!(reserve_sat > RESERVE_SAT + testbed.fee_output_sat - 50_000);
+        }
+    }
+    let balances_sat = Account::RESERVE.map(|account| testbed.get_account_balance_sat(account));
+    let log = std::fs::read_to_string(testbed.cluster.get_log_path(Process::Node));
+    panic!(
+        "the reserve's accounts hold {balances_sat:?} sat\n{}",
+        log.unwrap()
+    );
 }
 
 #[test]

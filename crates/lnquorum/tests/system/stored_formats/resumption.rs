@@ -14,10 +14,10 @@ use lnquorum_node::control::{AccountKind, EntryKind, HistoryEntry};
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
+    Cluster, Limits, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
     ShareAssignment, Sharing, StoredRecord,
 };
-use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, VoterDirectory};
+use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, Name, VoterDirectory};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store, Watermark};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
 use lnquorum_testkit::ledger::LedgerClient;
@@ -367,13 +367,21 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
         resolution: Resolution::Fulfill,
     };
     fixture.send_action(fixture.outgoing, action).await;
-    let mut payment_ids = [
-        &expected.unsent_payment_ids[..],
-        &[expected.held_payment_id],
-    ]
-    .concat();
+    // The offered forwards end although no fee output exists yet. The one without a route is refused.
+    let [offered_id, unrouted_id] = expected.unsent_payment_ids;
+    let mut payment_ids = vec![offered_id, expected.held_payment_id];
     for &payment_id in &payment_ids {
         assert_fulfilled(&fixture, payment_id).await;
+    }
+    if Limits::default().uses_fee_outputs {
+        assert_eq!(
+            fixture.wait_for_outcome(unrouted_id).await,
+            HtlcChange::Failed
+        );
+        wait_for_budgets(&fixture).await;
+    } else {
+        assert_fulfilled(&fixture, unrouted_id).await;
+        payment_ids.push(unrouted_id);
     }
     // The peers check each secret against its point, so these cover the stored share points.
     for _ in 0..3 {
@@ -456,6 +464,43 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
     }
 }
 
+/// Mines until a watchtower's fee outputs back a forward, and each forward in flight has its budgets.
+async fn wait_for_budgets(fixture: &Fixture) {
+    let ledger = &fixture.ledger;
+    let script = load_cluster_of(fixture)
+        .get_script(Account::FeeOutput)
+        .clone();
+    wait_until("the fee outputs", async || {
+        if ledger.get_mempool_size().await.unwrap() > 0 {
+            ledger.mine(1).await.unwrap();
+        }
+        (ledger.get_balance(&script).await.unwrap().to_sat() > 0).then_some(())
+    })
+    .await;
+    let height = ledger.mine(2).await.unwrap();
+    wait_until("a status without a missing budget", async || {
+        let output = fixture.run_command("status --json").await.unwrap();
+        let status: serde_json::Value = serde_json::from_str(&output).unwrap();
+        let mut voters = status["voters"].as_array()?.iter();
+        (voters.all(|voter| voter["ledger_height"] == height)
+            && status["fee_reserve"]["free_sat"].as_u64()? > 0
+            && status["fee_reserve"]["missing_budget_count"] == 0)
+            .then_some(())
+    })
+    .await;
+}
+
+fn load_cluster_of(fixture: &Fixture) -> Cluster {
+    Cluster::new(
+        fixture
+            .cluster
+            .load_coordinator(Name::Node)
+            .unwrap()
+            .manifest,
+    )
+    .unwrap()
+}
+
 /// The history must have each of `stored_entries` once, and sum to the open channels' balances.
 async fn check_history(fixture: &Fixture, stored_entries: &[HistoryEntry]) {
     for summary in fixture.wait_until_both_idle(0).await {
@@ -533,8 +578,7 @@ async fn assert_fulfilled(fixture: &Fixture, payment_id: u64) {
 
 fn list_account_scripts(format: u8) -> Vec<ScriptBuf> {
     let cluster = load_cluster(format);
-    let accounts = [Account::Wallet, Account::FeeReserve];
-    accounts
+    Account::ALL
         .map(|account| cluster.get_script(account).to_owned())
         .into()
 }

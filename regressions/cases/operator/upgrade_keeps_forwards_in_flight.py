@@ -53,7 +53,10 @@ def check_upgrade(cluster, is_control):
         peers.resolve_htlc(outgoing, payment_id)
     peers.broadcast_commitment(outgoing)
     # Nothing is due between the claims of the forwards and the close of the incoming channel.
-    for height in [*range(cluster.get_height() + 1, cluster.get_height() + 7), *range(incoming_expiry - 20, incoming_expiry + 3)]:
+    for height in [
+        *range(cluster.get_height() + 1, cluster.get_height() + 7),
+        *range(incoming_expiry - 20, incoming_expiry + 3),
+    ]:
         peers.claim_htlcs(outgoing)
         peers.claim_htlcs(incoming)
         cluster.mine_blocks(height - cluster.get_height())

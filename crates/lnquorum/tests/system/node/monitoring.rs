@@ -106,7 +106,11 @@ async fn wait_for_status(fixture: &Fixture, is_expected: impl Fn(&Value) -> bool
 async fn wait_for_first_line(fixture: &Fixture, expected: &str) {
     wait_until(expected, async || {
         let output = fixture.run_command("status").await.unwrap();
-        output.lines().next()?.contains(expected).then_some(())
+        output
+            .split_inclusive('\n')
+            .next()?
+            .contains(expected)
+            .then_some(())
     })
     .await;
 }

@@ -220,12 +220,10 @@ impl Auditor {
                 report.add_finding(evidence.slot, number, FindingKind::RevokedShare { device });
             }
         }
-        // The node can hide the step's certificate from every voter, and the terms open with it.
-        let has_pending_terms = |device: &u8| {
-            outputs.locked.iter().any(|(voter, _)| voter == device)
-                && evidence.pending_revocations.contains(&(*device, number))
-        };
-        if violation.is_none() && !is_certified_revoked && signers.iter().any(has_pending_terms) {
+        // The node can hide the step's certificate from every voter. A vote without terms counts too.
+        let has_pending_vote =
+            |device: &u8| evidence.pending_revocations.contains(&(*device, number));
+        if violation.is_none() && !is_certified_revoked && signers.iter().any(has_pending_vote) {
             report.undecided_commitments.insert((evidence.slot, number));
         }
         report.state_count += 1;

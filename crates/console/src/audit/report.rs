@@ -33,7 +33,7 @@ pub struct AuditReport {
     /// The groups of devices whose terms an audited point leaves out. Each has a faulty member.
     #[serde(default)]
     pub disputed_groups: BTreeSet<Vec<u8>>,
-    /// The slot and the number of each commitment that a device has signed after it gave terms to a
+    /// The slot and the number of each commitment that a device has signed after it voted for a
     /// merged step that no known certificate decides.
     #[serde(default)]
     pub undecided_commitments: BTreeSet<(Slot, u64)>,
@@ -175,7 +175,7 @@ impl fmt::Display for AuditReport {
         for (slot, number) in &self.undecided_commitments {
             writeln!(
                 formatter,
-                "slot {slot}, commitment {number}: a device signed it, and gave terms to a step that revokes it and may be certified"
+                "slot {slot}, commitment {number}: a device signed it, and voted for a step that revokes it and may be certified"
             )?;
         }
         match self.finding_count {

@@ -2,8 +2,8 @@
 
 use lnquorum_admin::audit::FindingKind;
 use lnquorum_admin::{Operator, OwnRecordReader};
-use lnquorum_crypto::PointId;
-use lnquorum_protocol::{Output, RecordKey, Request, StoredRecord};
+use lnquorum_crypto::{GroupKeys, PointId};
+use lnquorum_protocol::{Output, RecordKey, Request, StoredRecord, VoteRecord};
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{Batch, StorageError, Store};
 use lnquorum_testkit::cluster::Process;
@@ -12,8 +12,13 @@ use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
 use super::{AuditReport, Path, assert_command_fails, build_command, run_audit};
 use crate::onchain::scenario::Scenario;
 
-/// Makes `device` log the terms of the commitment that it signed, as if it had released them.
-fn log_release_after_signature(cluster_directory: &Path, device: u8, slot: u32) {
+/// Applies `edit` to the votes on `slot` in the store of the stopped `device`.
+pub fn edit_stored_votes(
+    cluster_directory: &Path,
+    device: u8,
+    slot: u32,
+    edit: impl FnOnce(&mut VoteRecord, &GroupKeys),
+) {
     let directory =
         VoterDirectory::load(&cluster_directory.join(format!("device{device}"))).unwrap();
     let store = Store::open(directory.data_directory.join(STORE_DIRECTORY)).unwrap();
@@ -26,19 +31,25 @@ fn log_release_after_signature(cluster_directory: &Path, device: u8, slot: u32) 
     };
     let keys = [RecordKey::Votes(slot), RecordKey::Certified(slot)];
     let mut votes = keys.into_iter().find_map(read_votes).unwrap();
-    let number = votes.revoked_count;
-    let keys = directory.group_keys.unwrap();
-    // The point's sharing depends on how fast the devices were, so both are logged.
-    for terms in [
-        keys.derive_terms(slot, number),
-        keys.derive_secret_share(PointId { slot, number }),
-    ] {
-        votes.outputs.push(Output::Released { number, terms });
-    }
+    edit(&mut votes, &directory.group_keys.unwrap());
     let (key, value) = StoredRecord::Votes(slot, votes).encode();
     let mut batch = Batch::default();
     batch.put(RECORD_TABLE, key, value);
     store.commit(batch).unwrap();
+}
+
+/// Makes `device` log the terms of the commitment that it signed, as if it had released them.
+fn log_release_after_signature(cluster_directory: &Path, device: u8, slot: u32) {
+    edit_stored_votes(cluster_directory, device, slot, |votes, keys| {
+        let number = votes.revoked_count;
+        // The point's sharing depends on how fast the devices were, so both are logged.
+        for terms in [
+            keys.derive_terms(slot, number),
+            keys.derive_secret_share(PointId { slot, number }),
+        ] {
+            votes.outputs.push(Output::Released { number, terms });
+        }
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,6 +16,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network, ScriptBuf, WScriptHash};
 use lnquorum_admin::audit::AuditReport;
 
+pub use self::audit_command::edit_stored_votes;
 use crate::command::{build_command, run_successfully};
 
 /// Returns an address outside the cluster's wallet.

@@ -2,14 +2,17 @@
 
 use bitcoin::Network;
 use lnquorum_admin::AdminError;
+use lnquorum_admin::audit::AuditReport;
 use lnquorum_admin::recovery::{PlanReview, review_plan};
-use lnquorum_protocol::{Act, Operation, RecoveryPlan, VoterIndex};
+use lnquorum_protocol::{Act, Operation, Output, RecoveryPlan, VoterIndex};
 use lnquorum_setup::{ProposalFile, VoterDirectory};
 use lnquorum_testkit::cluster::Process;
 
 use super::split_close::{confirm_split_close, start_forwards};
 use super::{ALL_VOTERS, Testbed};
-use crate::admin::{approve_file, build_external_address, run_audit, run_command};
+use crate::admin::{
+    approve_file, build_external_address, edit_stored_votes, run_audit, run_command,
+};
 use crate::command::wait_for_value;
 use crate::command::{assert_failure, build_command};
 
@@ -113,6 +116,31 @@ fn console_refuses_a_commitment_that_a_pending_merged_step_revokes() {
     testbed.review_certified_commitment(4).unwrap();
 }
 
+#[test]
+fn audit_reports_an_unknown_outcome_for_a_share_after_a_vote_whose_certificate_is_hidden() {
+    let mut testbed = Testbed::start();
+    testbed.hide_merged_step();
+    let state = testbed.node.get_state(1).unwrap();
+    testbed.cluster.stop_all().unwrap();
+    let directory = testbed.cluster.directory();
+    run_audit(directory);
+
+    let commitment = state.get_newest_local_commitment().unwrap();
+    let number = commitment.compute_id().number;
+    let (_, session) = commitment.build_session(&state).unwrap();
+    edit_stored_votes(directory, 2, state.slot, |votes, keys| {
+        let share = keys.sign_commitment_share(&session);
+        votes.outputs.push(Output::Signed { number, share });
+        votes.sign_watermark = Some(number);
+    });
+    let output = build_command(directory, "audit --dir . --json")
+        .output()
+        .unwrap();
+    let report: AuditReport = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report.undecided_commitments, [(state.slot, number)].into());
+    assert_eq!(output.status.code(), Some(3), "{report}");
+}
+
 /// The device could vote to revoke the commitment between the review and the freeze.
 #[test]
 fn console_refuses_a_plan_before_its_device_is_frozen() {
@@ -135,6 +163,9 @@ fn merged_step_with_an_invalid_signature_blocks_no_recovery() {
     assert_eq!(testbed.node.collect_votes(&step).votes.len(), 2);
     testbed.freeze_devices();
     testbed.recover_funds();
+    // A running voter omits the void step from its records, but its disk has it.
+    testbed.cluster.stop_all().unwrap();
+    run_audit(testbed.cluster.directory());
 }
 
 /// The plan must name that commitment, whose HTLC transactions it authorizes.

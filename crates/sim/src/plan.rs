@@ -11,6 +11,7 @@ use crate::scenario::{Scenario, draw_scenarios};
 
 /// The daily spending limit of an honest node.
 pub(super) const DAILY_LIMIT_SAT: u64 = 700_000;
+const FEE_MARKET_PROBABILITY: f64 = 0.2;
 const GATEWAY_PROBABILITY: f64 = 0.35;
 
 /// K, N and the witness count. The default deployment is drawn most often.
@@ -57,6 +58,8 @@ pub(super) struct Plan {
     pub is_workload: bool,
     /// Whether a workload's node is a user of the gateway.
     pub has_gateway: bool,
+    /// Whether a workload ends with a hostile node, K-1 lying voters and a fee market.
+    pub has_fee_market: bool,
 }
 
 impl Plan {
@@ -82,11 +85,14 @@ impl Plan {
         if plan.mode == Mode::Hostile {
             plan.mode = Mode::Chaos;
         }
-        Self {
-            is_workload: true,
-            has_gateway: rng.random_bool(GATEWAY_PROBABILITY),
-            ..plan
+        plan.is_workload = true;
+        plan.has_gateway = rng.random_bool(GATEWAY_PROBABILITY);
+        plan.has_fee_market =
+            plan.build_limits().uses_fee_outputs && rng.random_bool(FEE_MARKET_PROBABILITY);
+        if plan.has_fee_market && plan.has_spare_voters() {
+            (plan.byzantine_voters).extend(std::mem::take(&mut plan.unreliable_voters));
         }
+        plan
     }
 
     /// Returns a plan for the default deployment without a faulty voter, unless `run` replaces one.
@@ -135,6 +141,7 @@ impl Plan {
             directed_run: None,
             is_workload: false,
             has_gateway: false,
+            has_fee_market: false,
         };
         (plan, rng)
     }

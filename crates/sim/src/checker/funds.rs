@@ -11,12 +11,15 @@ use lnquorum_protocol::spend::Account;
 use super::UrgentHeights;
 use crate::simulation::Simulation;
 use crate::{Property, Violation};
+use lnquorum_testkit::cluster::build_fee_outputs;
 use lnquorum_testkit::ledger::{Behavior, Ledger, TransactionReport};
 use lnquorum_testkit::script::Counterparty;
 use lnquorum_testkit::shared_anchor::find_shared_anchor;
 
 const ANCHOR_SAT: u64 = 330;
 const WALLET_OUTPUT_SAT: u64 = 10_000_000;
+/// What the reserve has beside its fee outputs. It pays for claims without a budget.
+const POOL_SAT: u64 = 2_000_000;
 const OUTPUT_COUNT: usize = 8;
 /// Has every HTLC that a run forwards or pays, and no balance that a channel starts with.
 const HTLC_VALUES_SAT: RangeInclusive<u64> = 100_000..=2_000_000;
@@ -50,7 +53,14 @@ impl Simulation {
     pub fn deposit_funds(&self, has_wallet_funds: bool) -> OutPoint {
         let reserve_sat = self.keys.cluster.manifest().settings.limits.fee_reserve_sat;
         self.add_to_count("seeds/with an empty wallet", (!has_wallet_funds).into());
-        let value_sat = reserve_sat.div_ceil(OUTPUT_COUNT as u64);
+        let fee_outputs = build_fee_outputs(&self.keys.cluster);
+        let pool_sat = if fee_outputs.is_empty() {
+            reserve_sat
+        } else {
+            POOL_SAT
+        };
+        self.funds.deposit_all(&fee_outputs);
+        let value_sat = pool_sat.div_ceil(OUTPUT_COUNT as u64);
         let outpoint = (self.funds).deposit_outputs(Account::FeeReserve, value_sat, OUTPUT_COUNT);
         if has_wallet_funds {
             (self.funds).deposit_outputs(Account::Wallet, WALLET_OUTPUT_SAT, OUTPUT_COUNT);
@@ -97,11 +107,18 @@ impl Funds {
             value: Amount::from_sat(value_sat),
             script_pubkey: self.scripts[account as usize].clone(),
         };
-        let outpoints = self.ledger.fund(&vec![output; count]);
-        let outpoint = outpoints.expect("the faucet covers the deposits")[0];
-        (self.deposit_sat).update(|total_sat| total_sat + value_sat * count as u64);
-        self.deposit_txids.borrow_mut().insert(outpoint.txid);
-        outpoint
+        self.deposit_all(&vec![output; count])[0]
+    }
+
+    fn deposit_all(&self, outputs: &[TxOut]) -> Vec<OutPoint> {
+        let outpoints = self
+            .ledger
+            .fund(outputs)
+            .expect("the faucet covers the deposits");
+        let value_sat: u64 = outputs.iter().map(|output| output.value.to_sat()).sum();
+        self.deposit_sat.update(|total_sat| total_sat + value_sat);
+        (self.deposit_txids.borrow_mut()).extend(outpoints.iter().map(|outpoint| outpoint.txid));
+        outpoints
     }
 
     /// Records a feerate that an honest process may pay.

@@ -1,6 +1,7 @@
 //! The checkers. They read no voter's memory: only its responses, and its disk as they leave.
 
 mod balance;
+mod budgets;
 mod funds;
 mod outputs;
 mod urgency;
@@ -150,6 +151,17 @@ impl Checker {
             Property::P3.build_violation(format_args!("slot {slot} has no certified step"))
         })?;
         Ok(state.clone())
+    }
+
+    /// Returns the slot of the channel that `funding_outpoint` funds.
+    pub fn find_slot(&self, funding_outpoint: bitcoin::OutPoint) -> Option<Slot> {
+        self.slots.keys().copied().find(|&slot| {
+            let channel = self
+                .get_state(slot)
+                .ok()
+                .and_then(|state| state.channel.clone());
+            channel.is_some_and(|channel| channel.parameters().funding_outpoint == funding_outpoint)
+        })
     }
 
     /// Lists our commitments of `slot` of which a device has given a signature share.
@@ -358,6 +370,9 @@ impl Checker {
         )?;
         // Recorded first, or the final audit would report this step's revocation as uncertified.
         history.certified.push((header, transition.state.clone()));
+        if (operations.iter()).any(|operation| matches!(operation, Operation::AdmitBudgets(_))) {
+            self.check_budgets()?;
+        }
         let has_new_point = sequence == 0 || transition.effects.revoked_number.is_some();
         (transition.state.points.last().filter(|_| has_new_point))
             .map_or(Ok(()), |point| self.check_point(slot, point))

@@ -39,6 +39,8 @@ const ACTIONS: &[Action] = &[
     ("replaced commitment", [3, 1, 1], Adversary::replace_commitment),
     ("postponed step", [2, 0, 2], Adversary::resume_postponed_steps),
     ("payment", [2, 0, 0], Adversary::send_payment),
+    ("fee output in two requests", [2, 0, 1], Adversary::request_output_twice),
+    ("end of any budget", [1, 0, 1], Adversary::end_any_budget),
     ("forged point", [1, 2, 0], Adversary::forge_next_point),
     ("fee update", [1, 1, 1], Adversary::update_fee),
     ("conflicting steps", [0, 4, 0], Adversary::propose_conflicting_steps),

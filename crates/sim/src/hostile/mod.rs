@@ -8,6 +8,7 @@
 mod actions;
 mod ballots;
 mod blocks;
+mod budgets;
 mod closes;
 mod commitments;
 mod forwards;

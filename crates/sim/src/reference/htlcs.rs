@@ -5,7 +5,7 @@ use bitcoin::opcodes::all::OP_CLTV;
 use bitcoin::script::Instruction;
 use bitcoin::{OutPoint, TxIn};
 
-use super::{Chain, ChannelKey, Model, PaymentHash, SMALL_HTLC_MSAT, format_key, require_answer};
+use super::{Chain, ChannelKey, Model, PaymentHash, format_key, require_answer};
 use crate::{Property, Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,7 +158,7 @@ impl Model {
     pub(super) fn sum_htlcs_sat(&self, chain: &Chain) -> i64 {
         let compute_income_msat = |htlc: &Htlc| {
             let amount_msat = htlc.terms.amount_msat as i64;
-            let is_small = htlc.terms.amount_msat < SMALL_HTLC_MSAT;
+            let is_small = self.is_small(htlc.terms.amount_msat);
             match (htlc.direction, self.get_outcome(chain, htlc)) {
                 (Direction::Incoming, Outcome::Paid) if !is_small => amount_msat,
                 (Direction::Incoming, _) => 0,
@@ -188,7 +188,7 @@ impl Model {
 
     /// Finds the output of `htlc` on its channel's confirmed commitment, by its value. Only the repeated
     /// parts of one payment share a value, and those that have not failed get the outputs first.
-    fn find_output(&self, chain: &Chain, htlc: &Htlc) -> Option<OutPoint> {
+    pub(super) fn find_output(&self, chain: &Chain, htlc: &Htlc) -> Option<OutPoint> {
         let (close, _) = chain.find_spend(self.channels[&htlc.channel].funding_outpoint)?;
         let value_sat = htlc.terms.amount_msat / 1000;
         let get_rank = |htlc: &Htlc| (!htlc.is_ended, !htlc.is_failed, htlc.added_at);

@@ -5,6 +5,7 @@
 
 mod chain;
 mod channels;
+mod deadlines;
 mod history;
 mod htlcs;
 mod payments;
@@ -24,7 +25,7 @@ pub(crate) type ChannelKey = [u8; 32];
 pub(crate) type PaymentHash = [u8; 32];
 
 /// HTLCs below this amount may not be worth their fee, so their loss is within the stated limits.
-pub(crate) const SMALL_HTLC_MSAT: u64 = 10_000_000;
+const SMALL_HTLC_MSAT: u64 = 10_000_000;
 
 /// What the operator learns from a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,6 +88,8 @@ pub(crate) struct Model {
     /// The hashes that the node must not offer, with the reason.
     forbidden_offers: BTreeMap<PaymentHash, &'static str>,
     is_suspended: bool,
+    /// The least amount whose claim the run's feerates guarantee, if that exceeds [`SMALL_HTLC_MSAT`].
+    min_claimed_msat: u64,
     /// The amount of each withdrawal; `None` for all outputs.
     withdrawals_sat: BTreeMap<bitcoin::ScriptBuf, Option<u64>>,
 }
@@ -120,6 +123,15 @@ impl Model {
     /// and less the small HTLCs.
     pub fn compute_income_sat(&self, chain: &Chain) -> i64 {
         self.sum_pushes_sat(chain) + self.sum_htlcs_sat(chain) - self.sum_withdrawals_sat(chain)
+    }
+
+    pub fn set_min_claimed_msat(&mut self, amount_msat: u64) {
+        self.min_claimed_msat = amount_msat;
+    }
+
+    /// Tells whether an HTLC of `amount_msat` may be lost to fees.
+    fn is_small(&self, amount_msat: u64) -> bool {
+        amount_msat < SMALL_HTLC_MSAT.max(self.min_claimed_msat)
     }
 
     fn advance_clock(&mut self) -> u64 {

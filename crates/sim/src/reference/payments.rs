@@ -5,8 +5,8 @@ use bitcoin::hex::FromHex;
 
 use super::htlcs::{Htlc, Outcome};
 use super::{
-    Chain, ChannelKey, Direction, HtlcTerms, Model, PaymentHash, SMALL_HTLC_MSAT, Subject,
-    format_key, require_answer,
+    Chain, ChannelKey, Direction, HtlcTerms, Model, PaymentHash, Subject, format_key,
+    require_answer,
 };
 use crate::{Property, Violation};
 
@@ -129,7 +129,7 @@ impl Model {
         let received_msat =
             self.sum_amounts_msat(chain, &incoming, &[Outcome::Paid, Outcome::Breached]);
         Property::Balance.require(
-            paid_msat <= received_msat || amount_msat < SMALL_HTLC_MSAT,
+            paid_msat <= received_msat || self.is_small(amount_msat),
             format_args!(
                 "forward {} paid {paid_msat} msat, and received {received_msat}",
                 format_key(&hash)
@@ -151,7 +151,7 @@ impl Model {
         let is_revealed = parts.iter().any(|part| self.is_revealed(chain, part));
         let received_msat =
             self.sum_amounts_msat(chain, &parts, &[Outcome::Paid, Outcome::Breached]);
-        let has_small_part = (parts.iter()).any(|part| part.terms.amount_msat < SMALL_HTLC_MSAT);
+        let has_small_part = (parts.iter()).any(|part| self.is_small(part.terms.amount_msat));
         Property::Atomicity.require(
             !is_revealed || has_small_part || received_msat >= amount_msat,
             format_args!("the payer of invoice {name} got the preimage for {received_msat} of {amount_msat} msat"),

@@ -89,6 +89,10 @@ impl Nodes {
         Ok(nodes)
     }
 
+    pub fn get_identity(&self) -> IdentityKey {
+        self.identity.borrow().clone()
+    }
+
     fn get_node_key(&self) -> NodeKey {
         NodeKey::derive(&self.simulation.keys.node)
     }
@@ -134,7 +138,7 @@ impl Nodes {
             is_written_first: simulation.draw_bool(0.5),
         });
         let follower = simulation.start_follower(Some(LedgerHost::Node(host)), &token);
-        let identity = self.identity.borrow().clone();
+        let identity = self.get_identity();
         if !self.hosts[host].borrow().has_history && self.router.is_none() {
             self.history_height.set(None);
         }
@@ -250,7 +254,7 @@ impl Nodes {
             self.hosts[host].borrow().log.clone(),
             Arc::new(simulation.ledger.clone()),
         );
-        let identity = self.identity.borrow().clone();
+        let identity = self.get_identity();
         let client = (simulation.start_client(&identity, Some(log), ledger, &token)).await?;
         let _process_guard = token.drop_guard();
         let result = client.drain(replaced, DRAIN_TIMEOUT).await;

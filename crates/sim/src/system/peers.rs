@@ -1,7 +1,7 @@
 //! The simulated peers, and what they have observed.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
@@ -38,6 +38,8 @@ pub(super) struct Observations {
     pub htlcs: BTreeMap<(u64, Side), HtlcChange>,
     /// Every transaction of a peer that the ledger accepted.
     pub transactions: Vec<(Txid, TransactionKind)>,
+    /// The channels whose peer has broadcast a commitment.
+    pub abandoned_channels: BTreeSet<ChannelId>,
     /// The events that a workload has not yet given to its model.
     pub unread_events: Vec<(ChannelId, ChannelEvent)>,
 }
@@ -205,6 +207,9 @@ impl PeerDriver {
                 observed.htlcs.insert((payment_id, offerer), change);
             }
             ChannelEvent::TransactionAccepted { txid, kind } => {
+                if matches!(kind, TransactionKind::Commitment { .. }) {
+                    observed.abandoned_channels.insert(channel_id);
+                }
                 observed.transactions.push((txid, kind));
             }
             ChannelEvent::ErrorReceived { reason } => {

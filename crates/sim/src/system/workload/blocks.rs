@@ -149,6 +149,18 @@ impl Workload {
         let height = ledger.get_height();
         let funding_outpoint = self.list_funded_channels()[&channel_id].funding_outpoint;
         let close = ledger.get_spend(&funding_outpoint);
+        if close.is_none()
+            && peers
+                .observed
+                .borrow()
+                .abandoned_channels
+                .contains(&channel_id)
+        {
+            peers.send_action(
+                channel_id,
+                ChannelAction::Broadcast(CommitmentChoice::Latest),
+            );
+        }
         if let Some(close) = close.filter(|close| close.height.is_some()) {
             let conduct =
                 *(self.conducts.borrow_mut().entry(channel_id)).or_insert_with(|| PeerConduct {

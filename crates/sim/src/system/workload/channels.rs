@@ -23,7 +23,13 @@ impl Workload {
     /// Has the peers open two to four channels, with no fault.
     pub async fn open_first_channels(self: &Rc<Self>) -> Result<(), Violation> {
         let (system, ledger) = (&self.system, &self.simulation.ledger);
-        for index in 0..self.simulation.draw_range(2..=4) {
+        for index in 0..self.simulation.draw_range(
+            2..=if self.simulation.plan.has_fee_market {
+                8
+            } else {
+                4
+            },
+        ) {
             let mut request_id = None;
             (system.wait_until(async || {
                 let observed = system.peers.observed.borrow();

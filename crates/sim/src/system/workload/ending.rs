@@ -25,14 +25,25 @@ enum Ending {
     Watchtowers,
     /// K frozen devices and the recovery tool.
     Recovery,
+    /// The watchtowers, with nothing but the budgets.
+    FeeMarket,
 }
 
 impl Workload {
     pub async fn end_run(self: &Rc<Self>) -> Result<(), Violation> {
         use Ending::*;
         let (simulation, system) = (&self.simulation, &self.system);
-        let ending = simulation.choose(&[Node, Node, Watchtowers, Recovery]);
+        let ending = match simulation.plan.has_fee_market {
+            true => FeeMarket,
+            false => simulation.choose(&[Node, Node, Watchtowers, Recovery]),
+        };
         simulation.count_event(&format!("workload/endings by {ending:?}").to_lowercase());
+        if ending == FeeMarket {
+            simulation.set_lying(simulation.plan.has_spare_voters());
+            self.run_fee_market().await?;
+            // It pays for the closes that have no budget.
+            (simulation.funds).deposit_outputs(Account::Wallet, 200_000, 8);
+        }
         let outage = Outage {
             lacks_node: ending != Node,
         };
@@ -140,7 +151,7 @@ impl Workload {
         Ok(())
     }
 
-    fn allow_all_closes(&self) {
+    pub fn allow_all_closes(&self) {
         let mut model = self.get_model();
         (self.list_funded_channels().keys()).for_each(|id| model.allow_close(id.0));
     }

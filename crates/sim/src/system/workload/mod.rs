@@ -11,6 +11,7 @@ mod channels;
 mod checks;
 mod ending;
 mod faults;
+mod fee_market;
 mod observation;
 mod operations;
 mod payments;
@@ -69,8 +70,9 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
     let simulation = system.simulation.clone();
     // The model decides which closes have a reason.
     simulation.is_close_allowed.set(true);
-    // A withdrawal from the reserve takes only this deposit.
-    (simulation.funds).deposit_outputs(Account::FeeReserve, wallet::SPARE_RESERVE_SAT, 1);
+    if !simulation.plan.build_limits().uses_fee_outputs {
+        (simulation.funds).deposit_outputs(Account::FeeReserve, 2_000_000, 1);
+    }
     let workload = Rc::new(Workload {
         amendments: Amendments::new(&simulation),
         round: RefCell::new(simulation.stopped.child_token()),
@@ -97,9 +99,11 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
         operation.timing == Timing::Traffic || simulation.draw_bool(OPERATION_PROBABILITY)
     };
     let operations = Vec::from_iter(OPERATIONS.iter().filter(is_drawn));
-    for remaining_count in (0..simulation.draw_range(1..=3)).rev() {
+    let has_fee_market = simulation.plan.has_fee_market;
+    let round_count = simulation.draw_range(if has_fee_market { 0..=1 } else { 1..=3 });
+    for remaining_count in (0..round_count).rev() {
         workload.run_operations(&operations).await?;
-        if remaining_count == 0 && simulation.draw_bool(0.3) {
+        if remaining_count == 0 && !has_fee_market && simulation.draw_bool(0.3) {
             simulation.count_event("workload/endings with calls in flight");
             break;
         }

@@ -15,8 +15,6 @@ use super::calls::Command;
 use crate::reference::{Answer, Subject};
 use crate::{Property, Violation};
 
-/// What the fee reserve has beyond `fee_reserve_sat`.
-pub(super) const SPARE_RESERVE_SAT: u64 = 2_000_000;
 const PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Pays every feerate of a run.
 const MAX_FEE_SAT: u64 = 100_000;
@@ -43,6 +41,15 @@ impl Workload {
             Some(command) => self.issue_command(command).await,
             None => Ok(()),
         }
+    }
+
+    /// Empties `accounts`, and waits until that has confirmed.
+    pub async fn withdraw_all(self: &Rc<Self>, accounts: &[Account]) -> Result<(), Violation> {
+        for &account in accounts {
+            let command = self.propose_withdrawal(account, None).await;
+            self.requests.borrow_mut().extend(command);
+        }
+        self.finish_withdrawals().await
     }
 
     /// Does what `approval propose withdrawal` does. Returns `None` if the account cannot pay.

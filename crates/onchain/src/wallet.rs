@@ -66,7 +66,10 @@ impl Wallet {
         });
         Self {
             fee_locker: FeeLocker::new(backend.clone(), follower.clone()),
-            tracker: Tracker::new(backend.clone(), follower.clone()),
+            tracker: Tracker::new(follower.clone(), {
+                let backend = backend.clone();
+                move || backend.get_limits().confirmation_depth
+            }),
             backend,
             coins: account_coins[Account::Wallet as usize].clone(),
             fee_budget: FeeBudget::new(

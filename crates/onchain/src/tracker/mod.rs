@@ -26,7 +26,6 @@ use self::decision::{Action, decide_action};
 pub use self::decision::{ConflictPolicy, Restoration};
 pub(crate) use self::snapshot::ChainSnapshot;
 pub use self::snapshot::SpendStatus;
-use crate::Backend;
 
 /// The delay after a failed read or submission.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -106,7 +105,7 @@ impl TrackedSpend {
         self
     }
 
-    /// Returns the key in [`Tracker::entries`]. Spends with equal keys conflict, so the later one stays.
+    /// Returns the key in [`Tracker::entries`]. Spends with equal keys conflict, so only one is tracked.
     fn get_key(&self) -> Option<OutPoint> {
         self.inputs.first().copied()
     }
@@ -137,7 +136,7 @@ impl From<SubmitError> for crate::OnChainError {
 
 /// Announces and restores unconfirmed transactions.
 pub struct Tracker {
-    backend: Arc<dyn Backend>,
+    get_confirmation_depth: Box<dyn Fn() -> u32 + Send + Sync>,
     follower: Follower,
     entries: Mutex<BTreeMap<Option<OutPoint>, Entry>>,
 }
@@ -150,9 +149,12 @@ struct Entry {
 }
 
 impl Tracker {
-    pub(crate) fn new(backend: Arc<dyn Backend>, follower: Follower) -> Self {
+    pub(crate) fn new(
+        follower: Follower,
+        get_confirmation_depth: impl Fn() -> u32 + Send + Sync + 'static,
+    ) -> Self {
         Self {
-            backend,
+            get_confirmation_depth: Box::new(get_confirmation_depth),
             follower,
             entries: Mutex::default(),
         }
@@ -228,6 +230,8 @@ impl Tracker {
         }
     }
 
+    /// A spend that is only announced displaces none that is restored. Otherwise the resolver, which
+    /// knows one version of a reorganized mutual close, would end the restoration of a later one.
     fn insert_spend(&self, spend: TrackedSpend) -> Arc<TrackedSpend> {
         let spend = Arc::new(spend);
         let entry = Entry {
@@ -235,7 +239,14 @@ impl Tracker {
             checked_height: self.follower.get_height(),
             retry_at: None,
         };
-        self.entries.lock().insert(spend.get_key(), entry);
+        let mut entries = self.entries.lock();
+        let is_restored =
+            |tracked: &Entry| tracked.spend.owner.get_restoration() == Restoration::Allowed;
+        if spend.owner.get_restoration() != Restoration::Denied
+            || !entries.get(&spend.get_key()).is_some_and(is_restored)
+        {
+            entries.insert(spend.get_key(), entry);
+        }
         spend
     }
 
@@ -253,7 +264,7 @@ impl Tracker {
             &spend.txids,
             spend.owner.get_restoration(),
             spend.conflict_policy,
-            self.backend.get_limits().confirmation_depth,
+            (self.get_confirmation_depth)(),
         );
         let mut outcome = match status {
             SpendStatus::Accepted { txid, .. } => Some(Ok(txid)),

@@ -1,4 +1,8 @@
+use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
+use bitcoin::{TxIn, transaction::Version};
+use futures::future::BoxFuture;
+use lnquorum_ledger::{FollowerConfig, RpcClient, RpcTransport};
 
 use super::snapshot::InputState;
 use super::*;
@@ -128,4 +132,44 @@ fn failed_or_incomplete_read_removes_no_spend() {
             "{states:?} {restoration:?} {policy:?}"
         );
     });
+}
+
+#[derive(Debug)]
+struct SilentTransport;
+
+impl RpcTransport for SilentTransport {
+    fn exchange(&self, _: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
+        Box::pin(std::future::pending())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn announced_spend_does_not_displace_a_restored_one() {
+    let rpc = RpcClient::with_transport(Arc::new(SilentTransport));
+    let tracker = Tracker::new(Follower::start(rpc, FollowerConfig::default()), || {
+        CONFIRMATION_DEPTH
+    });
+    let steps = [
+        (Restoration::Denied, true),
+        (Restoration::Denied, true),
+        (Restoration::Allowed, true),
+        (Restoration::Denied, false),
+        (Restoration::Allowed, true),
+    ];
+    for (lock_time, (restoration, is_tracked)) in (0..).zip(steps) {
+        let transaction = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::from_consensus(lock_time),
+            input: vec![TxIn::default()],
+            output: Vec::new(),
+        };
+        let txid = transaction.compute_txid();
+        let spend = TrackedSpend::new(transaction, ConflictPolicy::Yield, Arc::new(restoration));
+        tracker.adopt_spend(spend).await;
+        assert_eq!(
+            tracker.list_txids() == [txid],
+            is_tracked,
+            "step {lock_time}"
+        );
+    }
 }

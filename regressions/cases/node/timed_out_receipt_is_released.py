@@ -2,7 +2,7 @@
 
 Both witnesses miss the receipt. Only device0 gets the preimage, and then that device and the node are unreachable until
 the large part has timed out on the ledger. The watchtower, which would claim both parts, is paused meanwhile.
---control: no voter gets the preimage, so the small part must fail one block before its expiry.
+--control: the node never sends the preimage, so the small part must fail one block before its expiry.
 --no-witnesses: the cluster has five voters, which all get the receipt.
 """
 
@@ -16,7 +16,7 @@ from cluster import Cluster
 from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import list_watchtower_pids, pause_processes, restore_links, settle_part
 from node_harness import pause_voters, poll_until, run_scenario
-from receipt_harness import get_expiry, interrupt_release, mine_to_height
+from receipt_harness import get_expiry, interrupt_release, mine_to_height, resume_release
 
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
 EXPIRY_BLOCKS = 24
@@ -38,8 +38,11 @@ def check_invoice(cluster, is_control):
     watchtower_pause = ExitStack()
 
     # A watchtower's poll would copy the record of device0 to the other voters.
-    def pause_watchtower(*_):
+    def pause_watchtower(*channels):
         watchtower_pause.enter_context(pause_processes(list_watchtower_pids(cluster)))
+        # A request with the preimage that was sent into the outage could arrive after it.
+        for channel in channels if is_control else ():
+            channel.socket.close()
 
     large, small, proxies = interrupt_release(cluster, AMOUNTS_MSAT, EXPIRY_BLOCKS, *voter_counts, pause_watchtower)
     with pause_voters(cluster, 1):
@@ -50,6 +53,7 @@ def check_invoice(cluster, is_control):
         confirm_htlc_timeout(large)
     require_true(poll_until(lambda: list_voter_heights(cluster) == {cluster.get_height()}, 60), "a voter lags")
     watchtower_pause.close()
+    resume_release(cluster)
     cluster.wait_for_node_height()
     # device3 and device4 reconnect last, which fixes the quorum of the node's first read.
     restore_links(proxies[:3] + proxies[5:])

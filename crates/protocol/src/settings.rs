@@ -182,7 +182,7 @@ pub struct Limits {
     pub max_unbudgeted_sat: u64,
     /// Whether budgets back and pay for HTLCs, so that the allowance table keeps only the daily charges.
     /// It is off until every part of that design works; see `journal/fee-outputs.md`.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[serde(skip_serializing)]
     pub uses_fee_outputs: bool,
 }
 
@@ -385,7 +385,7 @@ impl Default for Limits {
             daily_write_off_limit_sat: 250_000,
             allow_anchor_channels: false,
             max_unbudgeted_sat: 500_000,
-            uses_fee_outputs: std::env::var_os("LNQUORUM_FEE_OUTPUTS").is_some(),
+            uses_fee_outputs: true,
         }
     }
 }

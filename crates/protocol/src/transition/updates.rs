@@ -7,7 +7,7 @@ use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_fu
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
     Backing, Channel, Fulfillment, Generation, HtlcRouting, Limits, LiveHtlc, Outcome,
-    PROBE_PAYMENT_HASH, Route, Rule, Slot, Stage, Ticket, Update, Violation,
+    PROBE_PAYMENT_HASH, Route, Rule, Slot, Stage, Ticket, Update, Violation, needs_budget,
 };
 
 /// The most used, released and fulfilled tickets that a state lists when another one is taken.
@@ -157,11 +157,17 @@ impl Draft<'_> {
             };
             let payment_hash = htlc.payment_hash;
             match backing {
-                Backing::Forward(source) => self.effects.link_checks.push(LinkCheck::Forward {
-                    source,
-                    payment_hash,
-                    route,
-                }),
+                Backing::Forward(source) => {
+                    let checks = &mut self.effects.link_checks;
+                    checks.push(LinkCheck::Forward {
+                        source,
+                        payment_hash,
+                        route,
+                    });
+                    if self.limits.uses_fee_outputs && needs_budget(route.amount_msat) {
+                        checks.push(LinkCheck::Budgets { source, route });
+                    }
+                }
                 Backing::Payment => self.effects.link_checks.push(LinkCheck::Payment {
                     payment_hash,
                     route,

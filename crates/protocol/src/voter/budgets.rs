@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lnquorum_crypto::Digest;
 
-use super::records::Records;
+use super::records::{Records, StoredRecord};
 use super::{Context, Reply, Voter};
 use crate::fee_outputs::{MIN_FEE_OUTPUT_SAT, list_fee_outputs};
 use crate::ledger::MAX_LISTED_OUTPUT_COUNT;
@@ -26,6 +26,9 @@ const ADMISSION_DISTANCE_FACTOR: u32 = 2;
 
 /// A request with a farther expiry has no statement, because no current view is that far ahead.
 const CONFLICT_DISTANCE_FACTOR: u32 = 3;
+
+/// The first record format whose forwards need budgets.
+const FIRST_BUDGET_FORMAT: u8 = 6;
 
 /// The digest of each statement to sign, or why it is withheld.
 pub(super) struct UnsignedVerdicts(Vec<Result<Digest, Refusal>>);
@@ -158,6 +161,17 @@ impl Voter {
 }
 
 impl Records {
+    /// Notes the pending steps of `stored`, if its `format` had no budgets. Only a voter's own disk proves
+    /// that, so the other voters vote for such a forward once the node has had its budgets admitted.
+    pub(super) fn register_steps_before_budgets(&mut self, stored: &StoredRecord, format: u8) {
+        if let StoredRecord::Votes(_, votes) | StoredRecord::Checkpoint(_, votes) = stored
+            && format < FIRST_BUDGET_FORMAT
+        {
+            let digests = votes.pending.iter().map(|signed| signed.step.header.state);
+            self.steps_before_budgets.extend(digests);
+        }
+    }
+
     /// A watchtower may have read the budgets of a closed channel, so no vote adds to those that it needs.
     pub(super) fn check_step_after_close(
         &self,

@@ -288,9 +288,10 @@ impl Voter {
         if !has_checks {
             self.check_table_step(step, transition, context)?;
         }
-        self.with_validation_context(context, |validation_context| match has_checks {
-            true => transition.check_own_links(validation_context),
-            false => transition.check_links(validation_context),
+        let predates_budgets =
+            (self.records.lock().steps_before_budgets).contains(&step.header.state);
+        self.with_validation_context(context, |validation_context| {
+            transition.check_own_links(validation_context, has_checks, predates_budgets)
         })
     }
 

@@ -8,8 +8,7 @@ use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{
-    Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, Request, Route, Rule, Settings,
-    Source, Update,
+    Act, Backing, Limits, Operation, Request, Route, Rule, Settings, Source, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
@@ -252,30 +251,6 @@ fn older_version_opens_no_anchor_channel_once_they_are_forbidden() {
         Some(Rule::OpenParameters)
     );
     assert!(node.get_state(1).unwrap().channel.is_none());
-}
-
-#[test]
-fn older_version_confirms_no_allowances_above_the_current_limit() {
-    let cluster = start_cluster();
-    let node = &mut cluster.connect_node();
-    amend_limits(&cluster, node, |limits| limits.fee_reserve_sat = 999_999);
-    let allowance = Allowance {
-        slot: 1,
-        first_htlc_id: 0,
-        htlc_count: 1,
-        amount_msat: AMOUNT_MSAT,
-        cltv_expiry: 400,
-    };
-    node.update_allowances(AllowanceUpdate {
-        granted: [allowance].into(),
-        ..AllowanceUpdate::default()
-    })
-    .unwrap();
-    let error = node.confirm_allowances().unwrap_err().to_string();
-    assert!(
-        error.contains("sat of allowances at most 999999"),
-        "{error}"
-    );
 }
 
 #[test]

@@ -106,20 +106,24 @@ impl Coordinator {
             self.end_obsolete_budgets();
             self.build_budget_requests(slot)
         })?;
-        if requests.is_empty() {
-            return Ok(());
+        if !requests.is_empty() {
+            self.submit(slot, requests)?;
         }
-        let request_count = requests.len();
-        let state = self.submit(slot, requests)?;
-        let statements = state.budgets[state.budgets.len() - request_count..]
-            .iter()
+        let state = self.get_state(slot)?;
+        let is_routed = |htlc: &_| state.list_routes().any(|(live, _)| live.htlc == *htlc);
+        let statements: Vec<_> = (state.budgets.iter())
+            .filter(|budget| {
+                !budget.is_admitted && budget.get_incoming_htlc().is_some_and(is_routed)
+            })
             .map(|budget| {
                 let ballot = self.collect_admission_statements(slot, budget.id);
                 self.require_quorum(ballot)
             })
             .collect::<Result<_, _>>()?;
-        self.submit(slot, vec![Operation::AdmitBudgets(statements)])
-            .map(drop)
+        if !statements.is_empty() {
+            self.submit(slot, vec![Operation::AdmitBudgets(statements)])?;
+        }
+        Ok(())
     }
 
     /// Ends each known budget that is obsolete, if the voters allow it.
@@ -142,7 +146,7 @@ impl Coordinator {
     /// the offer shows a failure.
     pub(super) fn back_new_routes(&mut self, slot: Slot, operations: &[Operation]) {
         let is_route = |operation: &Operation| matches!(operation, Operation::RouteHtlc { .. });
-        if self.maintains_budgets() && operations.iter().any(is_route) {
+        if self.is_backing_routes() && operations.iter().any(is_route) {
             self.back_routes(slot).ok();
         }
     }
@@ -158,15 +162,15 @@ impl Coordinator {
             if let Update::Add { funding, .. } = update
                 && let (_, Backing::Forward(source)) = funding
                 && source.slot != slot
-                && self.maintains_budgets()
+                && self.is_backing_routes()
             {
                 self.maintain_table(|node| node.back_routes(source.slot));
             }
         }
     }
 
-    fn maintains_budgets(&self) -> bool {
-        self.maintains_allowances && self.settings.limits.uses_fee_outputs
+    fn is_backing_routes(&self) -> bool {
+        self.maintains_allowances && self.maintains_budgets
     }
 
     /// An HTLC that has an insufficient or an unadmitted request gets no other, so a script can set one up.

@@ -39,9 +39,10 @@ pub struct Coordinator {
     /// With the keys of all devices, new points are the endorsed share points of a step that format 2
     /// left pending. Initially none.
     pub format_2_keys: Option<Vec<GroupKeys>>,
-    /// Whether routes get budgets, and a request for a signature first adds its entries to the allowance
-    /// table. Initially so.
+    /// Whether a request for a signature first adds its entries to the allowance table. Initially so.
     pub maintains_allowances: bool,
+    /// Whether routes get budgets, provided that `maintains_allowances` is set too. Initially so.
+    pub maintains_budgets: bool,
     /// The devices' signatures on each offer statement, by its digest.
     pub(super) statements: BTreeMap<Digest, BTreeMap<VoterIndex, Vote>>,
     pub(super) rng: StdRng,
@@ -84,6 +85,7 @@ impl Coordinator {
             recovery_plan: None,
             format_2_keys: None,
             maintains_allowances: true,
+            maintains_budgets: true,
             colluders: Vec::new(),
             certified: BTreeMap::new(),
             statements: BTreeMap::new(),

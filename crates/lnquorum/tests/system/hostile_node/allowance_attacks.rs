@@ -7,13 +7,12 @@ use bitcoin::OutPoint;
 use lnquorum_channel::Side;
 use lnquorum_protocol::spend::{Purpose, WalletInput, build_funding_transaction};
 use lnquorum_protocol::{
-    Act, Allowance, AllowanceUpdate, Backing, Evidence, Limits, Operation, PAYMENT_SLOT, Request,
-    Route, Slot, Update, VoterIndex,
+    Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
+    Slot, Update, VoterIndex,
 };
 use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add, build_preimage};
 
 use super::AttackResult;
-use super::reserve_split::split_reserve;
 use super::testbed::*;
 
 pub fn amend_limits(testbed: &mut Testbed, change: impl FnOnce(&mut Limits)) {
@@ -53,56 +52,12 @@ fn forward_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
     testbed.send_update(2, build_forward(id, route))
 }
 
-/// Starts a cluster whose reserve backs exactly one forward, and makes that forward.
-fn start_with_full_reserve() -> Testbed {
-    let mut testbed = Testbed::start();
-    amend_limits(&mut testbed, |limits| limits.fee_reserve_sat = AMOUNT_SAT);
-    testbed.open_channels(2).unwrap();
-    forward_payment(&mut testbed, 0).unwrap();
-    testbed
-}
-
 pub fn grant_allowance(testbed: &mut Testbed, allowance: Allowance) {
     let update = AllowanceUpdate {
         granted: [allowance].into(),
         ..AllowanceUpdate::default()
     };
     testbed.node.update_allowances(update).unwrap();
-}
-
-/// Requires that forward `id` is not signed, because the voters refuse its allowance of `amount_msat`.
-#[track_caller]
-fn assert_allowance_is_refused(
-    testbed: &mut Testbed,
-    id: u64,
-    amount_msat: u64,
-    expected_text: &str,
-) {
-    assert_refused(
-        forward_payment(testbed, id),
-        "rule fee_reserve: expected evidence",
-    );
-    let allowance = Allowance {
-        slot: 1,
-        first_htlc_id: id,
-        htlc_count: 1,
-        amount_msat,
-        cltv_expiry: INCOMING_EXPIRY,
-    };
-    let update = AllowanceUpdate {
-        granted: [allowance].into(),
-        ..AllowanceUpdate::default()
-    };
-    assert_refused(testbed.node.update_allowances(update), expected_text);
-}
-
-fn build_release(testbed: &Testbed) -> AllowanceUpdate {
-    let state = testbed.node.get_state(PAYMENT_SLOT).unwrap();
-    let table = state.payments.allowances.as_ref().unwrap();
-    AllowanceUpdate {
-        released: table.allowances.iter().copied().collect(),
-        ..AllowanceUpdate::default()
-    }
 }
 
 pub fn pay_daily_limit_through_each_signer(testbed: &mut Testbed) -> AttackResult {
@@ -143,165 +98,24 @@ pub fn fund_channels_through_each_signer(testbed: &mut Testbed) -> AttackResult 
 }
 
 #[test]
-fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
-    let testbed = &mut start_with_full_reserve();
-    testbed.receive_update(2, build_fulfill(0)).unwrap();
-    testbed.send_update(1, build_fulfill(0)).unwrap();
-    forward_payment(testbed, 1).unwrap();
-    testbed.receive_update(2, build_fulfill(1)).unwrap();
-    prefer_signer(testbed, HONEST_DEVICES[1]);
-    assert_allowance_is_refused(
-        testbed,
-        2,
-        AMOUNT_MSAT,
-        "rule fee_reserve: expected sat of allowances at most 1000000, got 2000000",
-    );
-}
-
-#[test]
-fn allowances_follow_a_balance_below_the_limit() {
+fn payment_needs_a_charge_that_was_not_dropped_early() {
     let testbed = &mut Testbed::start();
-    split_reserve(testbed);
-    amend_limits(testbed, |limits| limits.fee_reserve_sat = 2 * RESERVE_SAT);
-    testbed.open_channels(2).unwrap();
-    let other = Allowance {
-        slot: 2,
-        first_htlc_id: 0,
-        htlc_count: 1,
-        amount_msat: RESERVE_SAT * 1000 - AMOUNT_MSAT,
-        cltv_expiry: INCOMING_EXPIRY,
-    };
-    grant_allowance(testbed, other);
-    forward_payment(testbed, 0).unwrap();
-    assert_refused(
-        forward_payment(testbed, 1),
-        "rule fee_reserve: expected evidence",
-    );
-    assert_refused(
-        testbed.node.confirm_allowances(),
-        "rule fee_reserve: expected sat in the fee reserve at least 10000000, got 9000000",
-    );
-}
-
-#[test]
-fn limit_of_zero_backs_nothing() {
-    let testbed = &mut Testbed::start();
-    amend_limits(testbed, |limits| limits.fee_reserve_sat = 0);
-    testbed.open_channels(2).unwrap();
-    assert_refused(
-        forward_payment(testbed, 0),
-        "rule fee_reserve: expected sat of allowances at most 0, got 1000000",
-    );
-}
-
-/// A commitment of 966 HTLCs and two claims have at most 170,120 weight units. Half of an allowance
-/// pays for them.
-#[test]
-fn htlc_counts_no_more_than_its_claims_can_cost() {
-    let testbed = &mut Testbed::start();
-    amend_limits(testbed, |limits| {
-        (limits.fee_reserve_sat, limits.max_bump_feerate_per_kw) = (AMOUNT_SAT, 1000)
-    });
-    testbed.open_channels(2).unwrap();
-    forward_payment(testbed, 0).unwrap();
-    forward_payment(testbed, 1).unwrap();
-    assert_allowance_is_refused(testbed, 2, 340_240_000, "at most 1000000, got 1020720");
-}
-
-/// The claims of one HTLC can cost only 86,081 sat, but each counts a quarter of its amount.
-#[test]
-fn forwards_in_flight_total_at_most_four_times_the_limit() {
-    let testbed = &mut Testbed::start();
-    amend_limits(testbed, |limits| {
-        (limits.fee_reserve_sat, limits.max_bump_feerate_per_kw) = (AMOUNT_SAT / 2, 253)
-    });
-    testbed.open_channels(2).unwrap();
-    forward_payment(testbed, 0).unwrap();
-    prefer_signer(testbed, HONEST_DEVICES[1]);
-    forward_payment(testbed, 1).unwrap();
-    prefer_signer(testbed, HONEST_DEVICES[2]);
-    assert_allowance_is_refused(testbed, 2, AMOUNT_MSAT / 4, "at most 500000, got 750000");
-}
-
-#[test]
-fn allowance_of_an_unrouted_htlc_is_released_only_after_a_bar() {
-    let testbed = &mut start_with_full_reserve();
-    (testbed.receive_update(2, Update::Fail { htlc_id: 0 })).unwrap();
-    let (htlc_id, evidence) = (0, Evidence::Certified);
-    (testbed.submit(1, Operation::UnrouteHtlc { htlc_id, evidence })).unwrap();
-    let result = testbed.node.update_allowances(build_release(testbed));
-    assert_refused(result, "rule fee_reserve: expected evidence");
-    testbed.submit(1, Operation::BarRoutes { htlc_id }).unwrap();
-    (testbed.node.update_allowances(build_release(testbed))).unwrap();
-    forward_payment(testbed, 1).unwrap();
-}
-
-#[test]
-fn forward_and_payment_need_an_entry_in_the_table() {
-    let testbed = &mut start_with_full_reserve();
     amend_limits(testbed, |limits| {
         limits.daily_spending_limit_sat = AMOUNT_SAT
     });
+    testbed.open_channels(1).unwrap();
     testbed.node.maintains_allowances = false;
     let expected_text = "expected evidence in the certified state of slot 0";
-    assert_refused(forward_payment(testbed, 1), expected_text);
     assert_refused(offer_payment(testbed, 0), expected_text);
-}
-
-#[test]
-fn allowance_for_several_ids_is_refused() {
-    let testbed = &mut Testbed::start();
-    let window = Allowance {
-        slot: 1,
-        first_htlc_id: 0,
-        htlc_count: 8,
-        amount_msat: AMOUNT_MSAT,
-        cltv_expiry: INCOMING_EXPIRY,
-    };
-    let update = AllowanceUpdate {
-        granted: [window].into(),
-        ..AllowanceUpdate::default()
-    };
-    assert_refused(
-        testbed.node.update_allowances(update),
-        "rule fee_reserve: expected htlc_count 1",
-    );
-}
-
-#[test]
-fn allowance_is_not_released_while_its_htlc_is_live_or_unspent() {
-    let testbed = &mut start_with_full_reserve();
-    let expected_text = "rule fee_reserve: expected evidence in the certified state of slot 1";
-    assert_refused(
-        testbed.node.update_allowances(build_release(testbed)),
-        expected_text,
-    );
-    testbed.close_as_operator(1);
-    testbed.mine(3);
-    assert_refused(
-        testbed.node.update_allowances(build_release(testbed)),
-        expected_text,
-    );
-}
-
-#[test]
-fn allowances_are_not_dropped_early_and_charges_dropped_early_back_nothing() {
-    let testbed = &mut start_with_full_reserve();
-    amend_limits(testbed, |limits| {
-        limits.daily_spending_limit_sat = AMOUNT_SAT
-    });
-    let update = AllowanceUpdate {
-        min_height: INCOMING_EXPIRY + 1,
-        ..AllowanceUpdate::default()
-    };
-    assert_refused(testbed.node.update_allowances(update), "ledger");
     let update = AllowanceUpdate {
         min_time_s: u64::MAX - 1,
         ..AllowanceUpdate::default()
     };
     testbed.node.update_allowances(update).unwrap();
+    testbed.node.maintains_allowances = true;
+    let (channel, node) = testbed.get_channel(1);
     assert_refused(
-        offer_payment(testbed, 0),
+        channel.send_signatures(node),
         "rule daily_limit: expected a Unix time from",
     );
 }
@@ -334,8 +148,11 @@ fn failed_and_returned_payments_are_credited_once_on_every_device() {
 }
 
 #[test]
-fn amendment_moves_the_table_off_a_stalled_slot() {
+fn stalled_table_stops_no_forward_and_an_amendment_moves_it() {
     let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| {
+        limits.daily_spending_limit_sat = AMOUNT_SAT
+    });
     testbed.open_channels(2).unwrap();
     testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
     // Three steps for one sequence number split the honest voters.
@@ -348,12 +165,13 @@ fn amendment_moves_the_table_off_a_stalled_slot() {
         testbed.node.update_allowances(update).unwrap_err();
     }
     testbed.node.targets = HONEST_VOTERS.into();
+    forward_payment(testbed, 0).unwrap();
     assert_refused(
-        forward_payment(testbed, 0),
-        "rule fee_reserve: expected evidence",
+        offer_payment(testbed, 1),
+        "rule daily_limit: expected evidence",
     );
     amend_limits(testbed, |limits| limits.allowance_slot = 3);
-    let (channel, node) = testbed.get_channel(2);
+    let (channel, node) = testbed.get_channel(1);
     channel.send_signatures(node).unwrap();
 }
 

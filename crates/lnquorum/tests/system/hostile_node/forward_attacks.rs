@@ -130,14 +130,16 @@ pub fn forward_from_nonexistent_funding_output(testbed: &mut Testbed) -> AttackR
     testbed.channels.insert(1, channel);
     testbed.open_channel(2, ChannelOptions::default())?;
     testbed.receive_htlc(INCOMING_EXPIRY)?;
-    testbed.forward_htlc(build_route(2))
+    testbed.route_htlc(build_route(2))?;
+    testbed.node.back_routes(1)?;
+    testbed.send_update(2, build_forward(0, build_route(2)))
 }
 
-/// Nobody has the preimage, so the forward locks its amount for two years.
+/// Nobody has the preimage, so the forward locks its amount for two months. Its budgets are admitted.
 pub fn forward_with_distant_expiry(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(2)?;
     let mut route = build_route(2);
-    route.cltv_expiry = testbed.mine(0) + 100_000;
+    route.cltv_expiry = testbed.mine(0) + 8_000;
     let addition = build_add(KNOWN_PAYMENT_COUNT, AMOUNT_MSAT, route.cltv_expiry + 50, ());
     testbed.receive_update(1, addition)?;
     testbed.route_htlc(route)?;

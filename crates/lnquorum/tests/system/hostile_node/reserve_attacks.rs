@@ -82,9 +82,10 @@ pub fn withdraw_reserve(testbed: &mut Testbed) -> AttackResult {
     Ok(())
 }
 
-/// The operator's withdrawal stands for any spend that leaves the reserve short.
-pub fn forward_after_reserve_is_spent(testbed: &mut Testbed) -> AttackResult {
+/// The operator has withdrawn the pool, and the node requests no fee output.
+pub fn forward_without_budgets(testbed: &mut Testbed) -> AttackResult {
     withdraw_reserve(testbed)?;
+    testbed.node.maintains_budgets = false;
     exhaust_wallet_before_htlc_claim(testbed)
 }
 

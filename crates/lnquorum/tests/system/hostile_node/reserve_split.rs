@@ -18,18 +18,6 @@ fn connect_watchtower(testbed: &Testbed) -> Coordinator {
     watchtower
 }
 
-/// Divides the reserve into four outputs without a fee, so that the watchtower pays for no split.
-pub fn split_reserve(testbed: &mut Testbed) {
-    let request = SpendRequest {
-        purpose: Purpose::ReserveSplit(vec![RESERVE_SAT / 4; 3]),
-        wallet_inputs: vec![testbed.reserve],
-        fee_sat: 0,
-        account: Account::FeeReserve,
-    };
-    let result = connect_watchtower(testbed).sign_spend(request, &Ledger::new(), 0);
-    assert!(testbed.mine_transaction(&result.unwrap()));
-}
-
 #[test]
 fn devices_sign_only_a_watchtowers_split_within_the_caps() {
     let testbed = &mut Testbed::start();

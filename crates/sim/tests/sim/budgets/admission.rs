@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_protocol::{Evidence, MAX_TIP_AGE_S, RecordReader, SlotState, Update};
+use lnquorum_protocol::{
+    Evidence, MAX_TIP_AGE_S, RecordReader, SlotState, StoredRecord, Update, VoteRecord,
+};
+use lnquorum_testkit::ledger::LaggingLedger;
 use lnquorum_testkit::script::build_preimage;
 
 use super::*;
@@ -395,4 +398,75 @@ fn recorded_close_stops_offers_and_admissions() {
     fixture.node.relay_reports();
     assert_refused(submit_offer(&mut fixture, 0), "sign watermark");
     assert_refused(fixture.node.admit_budget(OTHER_SLOT, id), "sign watermark");
+}
+
+/// A commitment of 966 HTLCs and two claims have at most 170,120 weight units.
+#[test]
+fn share_is_at_most_the_largest_fee_and_at_least_an_eighth_of_the_amount() {
+    for (max_bump_feerate_per_kw, share_sat) in
+        [(125_000, 500_000), (1_000, 170_120), (253, 125_000)]
+    {
+        let mut fixture = Fixture::start_with_limits(Limits {
+            max_bump_feerate_per_kw,
+            ..build_test_limits()
+        });
+        fixture.receive_htlc(INCOMING_SLOT, 1_000_000_000, INCOMING_EXPIRY);
+        fixture
+            .node
+            .submit(INCOMING_SLOT, vec![build_route(0)])
+            .unwrap();
+        for target in [INCOMING_TARGET, OUTGOING_TARGET] {
+            fixture.admit_output(target, OUTPUT_SAT);
+        }
+        assert_refused(
+            fixture.offer_forward(0),
+            format!("a share of {share_sat} sat"),
+        );
+    }
+}
+
+/// The liars and two honest voters, one of them a device, could sign a forward from a closed channel.
+#[test]
+fn two_voters_that_lack_a_close_admit_no_budget() {
+    let mut fixture = Fixture::start();
+    let id = fixture.request_output(INCOMING_SLOT, fixture.create_output(OUTPUT_SAT));
+    let ledger = &fixture.cluster.ledger;
+    for voter in [0, 5] {
+        fixture.cluster.hosts[voter].lock().ledger = Arc::new(LaggingLedger {
+            ledger: ledger.clone(),
+            tip_height: ledger.get_height(),
+        });
+    }
+    close_channel(&fixture.cluster, &fixture.channels[0]);
+    assert_refused(
+        fixture.node.admit_budget(INCOMING_SLOT, id),
+        Rule::FundingConfirmed,
+    );
+}
+
+/// The voters' disks have the step, as if they had voted for it before their upgrade.
+#[test]
+fn only_a_pending_forward_of_format_5_needs_no_budget() {
+    for (format, expected_count) in [(5, 7), (6, 2)] {
+        let mut fixture = Fixture::start();
+        fixture.route_htlc();
+        let offer = fixture.channels[1].build_sign_remote(&fixture.node, vec![build_forward(0)]);
+        let step = fixture
+            .node
+            .prepare_step(OUTGOING_SLOT, vec![offer.unwrap()]);
+        let votes = VoteRecord {
+            pending: vec![step.signed.clone()],
+            ..VoteRecord::default()
+        };
+        let (key, mut value) = StoredRecord::Votes(OUTGOING_SLOT, votes).encode();
+        value[0] = format;
+        for host in fixture.cluster.hosts.iter() {
+            host.lock().disk.records.insert(key.clone(), value.clone());
+        }
+        fixture.reboot_voters();
+        assert_eq!(
+            fixture.node.collect_votes(&step).votes.len(),
+            expected_count
+        );
+    }
 }

@@ -26,7 +26,15 @@ fn budget_of_a_live_htlc_does_not_end() {
     outgoing.settle(node).unwrap();
     node.end_budget(INCOMING_SLOT, outgoing_id).unwrap();
 
-    let (htlc_id, preimage) = (0, build_preimage(0));
+    let (htlc_id, evidence) = (0, lnquorum_protocol::Evidence::Certified);
+    node.submit(
+        INCOMING_SLOT,
+        vec![Operation::UnrouteHtlc { htlc_id, evidence }],
+    )
+    .unwrap();
+    assert_live(node, incoming_id, INCOMING_SLOT);
+
+    let preimage = build_preimage(0);
     (incoming.sign_remote(node, vec![Update::Fulfill { htlc_id, preimage }])).unwrap();
     assert_live(node, incoming_id, INCOMING_SLOT);
     incoming.settle(node).unwrap();

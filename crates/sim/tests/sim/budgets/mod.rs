@@ -49,10 +49,6 @@ impl Fixture {
     }
 
     fn start_with_limits(limits: Limits) -> Self {
-        let limits = Limits {
-            uses_fee_outputs: true,
-            ..limits
-        };
         let cluster = InProcessCluster::start(ClusterKeys::generate((3, 5, 2), limits, 1).unwrap());
         let mut node = cluster.connect_node();
         node.reserve_slot(0).unwrap();

@@ -55,18 +55,18 @@ mod tests {
     fn format_is_stable() {
         let mut buffer = Vec::new();
         encode_frame(b"ab", &mut buffer);
-        assert_eq!(buffer, [5, 0, 0, 0, 2, b'a', b'b']);
+        assert_eq!(buffer, [6, 0, 0, 0, 2, b'a', b'b']);
     }
 
     #[test]
     fn bad_header_is_refused_without_its_payload() {
-        let oversized = decode_frame(&mut BytesMut::from(&[5, 1, 0, 0, 1][..]));
+        let oversized = decode_frame(&mut BytesMut::from(&[6, 1, 0, 0, 1][..]));
         assert!(matches!(
             oversized,
             Err(ReceiveError::FrameTooLarge(0x0100_0001))
         ));
-        let future = decode_frame(&mut BytesMut::from(&[6, 0, 0, 0, 1][..]));
-        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(6))));
+        let future = decode_frame(&mut BytesMut::from(&[7, 0, 0, 0, 1][..]));
+        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(7))));
     }
 
     proptest! {

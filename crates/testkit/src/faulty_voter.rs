@@ -37,6 +37,8 @@ pub enum LieBehavior {
     FalseAck,
     /// Keeps its connections open and answers nothing.
     Silent,
+    /// Answers "not yet" to each request for a vote on a step, and serves all others.
+    DeferVotes,
 }
 
 /// Why a faulty voter cannot start.
@@ -191,6 +193,11 @@ impl Interceptor for FaultyVoter {
         if is_write && *self.behavior.read() == Some(LieBehavior::FalseAck) {
             // `filter_response` replaces this with an acknowledgement.
             return Reply::from(Response::Refused(Missing::Reports.into())).into();
+        }
+        if matches!(request, Request::Propose { .. })
+            && *self.behavior.read() == Some(LieBehavior::DeferVotes)
+        {
+            return Reply::from(Response::Refused(Missing::Capacity.into())).into();
         }
         voter.start_request(request, context)
     }

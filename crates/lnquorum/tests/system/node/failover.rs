@@ -28,7 +28,10 @@ struct Pair {
 impl Pair {
     /// The standby dials the voters directly, so the fixture's links affect only the first node.
     async fn start() -> Self {
-        let mut fixture = Fixture::start().await;
+        Self::from_fixture(Fixture::start().await)
+    }
+
+    fn from_fixture(mut fixture: Fixture) -> Self {
         let cluster = &mut fixture.cluster;
         let standby = Standby::create(cluster).unwrap();
         let path = standby.directory.join(CONFIG_FILE);
@@ -303,7 +306,8 @@ async fn failover_at_each_message_of_a_forward_loses_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn channel_whose_opening_step_the_successor_finishes_is_known_to_it() {
-    let mut pair = Pair::start().await;
+    let prepare = |cluster: &mut _| super::fixture::enable_vote_deferral(cluster, 3..7);
+    let mut pair = Pair::from_fixture(Fixture::start_with(|_| {}, prepare).await);
     let (fixture, operator) = (&pair.fixture, pair.fixture.connect_watchtower().await);
     let interception =
         (fixture.proxy).intercept_message(Sender::Peer, ChannelId::ALL, "funding_created");
@@ -315,7 +319,7 @@ async fn channel_whose_opening_step_the_successor_finishes_is_known_to_it() {
     };
     fixture.send_command(command).await;
     let held_message = interception.await;
-    pair.partition_first_node(3..7, true);
+    pair.fixture.set_vote_deferral(true).await;
     held_message.deliver();
     let slot = wait_until("the pending opening step", async || {
         let mut records = operator.list_records().await.ok()?.into_iter();
@@ -331,6 +335,8 @@ async fn channel_whose_opening_step_the_successor_finishes_is_known_to_it() {
     for voter in 0..3 {
         wait_for_pending_step(&operator, voter, slot).await;
     }
+    pair.partition_first_node(3..7, true);
+    pair.fixture.set_vote_deferral(false).await;
     pair.fail_over().await;
     wait_until("the new channel", async || {
         let mut summaries = pair.fixture.control.list_channels().await.ok()?.into_iter();

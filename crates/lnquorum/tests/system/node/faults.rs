@@ -12,14 +12,9 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::faulty_voter::write_behavior_file;
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
 use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Resolution};
-use tokio::time::timeout;
 
 use super::fixture::{Fixture, wait_until};
 use super::proxy::Sender;
-
-/// After this time without a vote, a delivered message counts as dropped by the node.
-const FIRST_VOTE_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_DELIVERY_COUNT: usize = 5;
 
 pub const PARTITIONED: LinkConditions = LinkConditions {
     round_trip: Duration::ZERO,
@@ -176,7 +171,7 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
 
 #[tokio::test]
 async fn scenario_14_limit_is_tightened_while_a_step_has_three_votes() {
-    let fixture = Fixture::start_with_anchors().await;
+    let fixture = start_with_vote_deferral().await;
     amend_during_fee_update(&fixture, |settings| {
         settings.limits.min_feerate_per_kw = 3_000
     })
@@ -187,7 +182,7 @@ async fn scenario_14_limit_is_tightened_while_a_step_has_three_votes() {
 
 #[tokio::test]
 async fn scenario_14_node_key_is_replaced_while_a_step_has_three_votes() {
-    let mut fixture = Fixture::start_with_anchors().await;
+    let mut fixture = start_with_vote_deferral().await;
     let new_key = fixture
         .cluster
         .load_coordinator(Name::Watchtower(0))
@@ -215,6 +210,14 @@ async fn scenario_14_node_key_is_replaced_while_a_step_has_three_votes() {
     check_fee_update(&fixture).await;
 }
 
+async fn start_with_vote_deferral() -> Fixture {
+    Fixture::start_with(
+        |options| options.set_format(lnquorum_channel::CommitmentFormat::Anchors),
+        |cluster| super::fixture::enable_vote_deferral(cluster, 0..4),
+    )
+    .await
+}
+
 /// Leaves the step that holds the peer's `update_fee` with three votes, and amends the settings.
 async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Settings)) {
     let watchtower = fixture.connect_watchtower().await;
@@ -231,9 +234,7 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
     )
     .unwrap()
     .approval;
-    let intercept_commitment =
-        || (fixture.proxy).intercept_message(Sender::Peer, fixture.incoming, "commitment_signed");
-    let mut interception = intercept_commitment();
+    fixture.set_vote_deferral(true).await;
     fixture
         .send_action(
             fixture.incoming,
@@ -242,26 +243,11 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
             },
         )
         .await;
-    // A node that notices the partition before it has logged the step proposes nothing, and
-    // disconnects. The peer then retransmits its commitment.
-    for delivery_count in 1.. {
-        let commitment = interception.await;
-        fixture.set_voter_links(0..4, PARTITIONED);
-        commitment.deliver();
-        let first_vote = wait_for_pending_fee_update(&watchtower, 6, slot);
-        if timeout(FIRST_VOTE_TIMEOUT, first_vote).await.is_ok() {
-            break;
-        }
-        assert!(
-            delivery_count < MAX_DELIVERY_COUNT,
-            "no vote on the fee update after {delivery_count} deliveries"
-        );
-        interception = intercept_commitment();
-        fixture.set_voter_links(0..4, LinkConditions::default());
-    }
-    for voter in 4..6 {
+    for voter in 4..7 {
         wait_for_pending_fee_update(&watchtower, voter, slot).await;
     }
+    fixture.set_voter_links(0..4, PARTITIONED);
+    fixture.set_vote_deferral(false).await;
     watchtower
         .submit_approval(Arc::new(approval))
         .await

@@ -12,6 +12,7 @@ use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::faulty_voter::{LieBehavior, write_behavior_file};
 use lnquorum_testkit::ledger::{LedgerClient, TransactionReport};
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
 use lnquorum_testkit::peers::{
@@ -95,6 +96,17 @@ pub async fn wait_for_all_voters(control: &ControlClient, ledger: &LedgerClient)
         (are_voters_ready && info.height == Some(height)).then_some(())
     })
     .await;
+}
+
+const DEFERRAL_FILE: &str = "deferral.json";
+
+/// Prepares `voters` for [`Fixture::set_vote_deferral`].
+pub fn enable_vote_deferral(cluster: &mut LocalCluster, voters: std::ops::Range<u8>) {
+    let path = cluster.directory().join(DEFERRAL_FILE);
+    for voter in voters {
+        let option = format!("--behavior-file={}", path.display());
+        cluster.set_command(Process::Voter(voter), ["sim-voter", &option]);
+    }
 }
 
 impl Fixture {
@@ -514,6 +526,15 @@ impl Fixture {
         self.cluster.start(Process::Node).unwrap();
         self.control = connect_control(&self.cluster).await;
         wait_for_ledger_view(&self.control).await;
+    }
+
+    /// Makes the voters of [`enable_vote_deferral`] defer their votes on steps, or stop that. They still
+    /// check steps, which a partition would prevent.
+    pub async fn set_vote_deferral(&self, is_deferring: bool) {
+        let behavior = is_deferring.then_some(LieBehavior::DeferVotes);
+        write_behavior_file(&self.cluster.directory().join(DEFERRAL_FILE), behavior).unwrap();
+        // A voter reads the file every 10 ms.
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
 
     pub fn set_voter_links(&self, voters: std::ops::Range<usize>, conditions: LinkConditions) {

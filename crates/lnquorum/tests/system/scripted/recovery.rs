@@ -54,6 +54,15 @@ impl Testbed {
         let arguments =
             format!("recover sweep --slot-count=0 --dir={path}/recovery --plan={path}/plan");
         self.cluster.spawn("sweep", arguments.split(' ')).unwrap();
+        // A close that starts near its deadline pays its cap at once.
+        let outpoints = [1, 2].map(|slot| {
+            let state = self.node.get_state(slot).unwrap();
+            state.get_channel().unwrap().parameters().funding_outpoint
+        });
+        wait_for_value("both closes", || {
+            let spends = self.runtime.block_on(self.ledger.get_spends(&outpoints));
+            spends.unwrap().iter().all(Option::is_some).then_some(())
+        });
         let status = wait_for_value("the end of the sweep", || {
             self.mine(4);
             std::thread::sleep(std::time::Duration::from_millis(100));

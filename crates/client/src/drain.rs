@@ -25,7 +25,7 @@ impl Client {
     /// amendments and peer secrets, and shuts down. Returns this process's epoch. Nothing else may
     /// submit steps. After `timeout`, the error names what remains.
     ///
-    /// A step that gets no certificate is skipped if its channel is not ready, or if the ledger view
+    /// A step that gets no certificate is skipped if it is on a table, if its channel is not ready, or if the ledger view
     /// shows it as closed. That view should watch the fundings of [`Self::list_unfinished_slots`].
     pub async fn drain(&self, replaced: VoterSet, timeout: Duration) -> Result<Epoch> {
         let voters = self.list_voters().difference(replaced);
@@ -81,8 +81,7 @@ impl Client {
         let lacks_quorum = voters.len() < self.cluster().quorums().update;
         let is_final = self.is_available() || lacks_quorum;
         let slots = join_all(attempts).await.into_iter();
-        skipped_slots
-            .extend(slots.filter(|slot| is_final && self.can_skip_steps(*slot, lacks_quorum)));
+        skipped_slots.extend(slots.filter(|slot| is_final && self.can_skip_steps(*slot)));
         let table_slot = self.get_settings().limits.allowance_slot;
         let entry = self.shared.slots.get_or_insert_entry(table_slot);
         let table_driver = StepDriver::try_lock_entry(self, table_slot, entry);
@@ -123,13 +122,13 @@ impl Client {
     }
 
     /// Tells whether the seals may exempt a step of `slot`, because its channel is not ready or is closed,
-    /// or because it has a table and the rotation `lacks_quorum` to finish the step.
-    fn can_skip_steps(&self, slot: Slot, lacks_quorum: bool) -> bool {
+    /// or because it has a table.
+    fn can_skip_steps(&self, slot: Slot) -> bool {
         let ledger = &self.shared.options.ledger;
         self.get_state(slot).is_none_or(|state| {
             let limits = &self.get_settings().limits;
             state.is_unopened(limits)
-                || lacks_quorum && state.is_table(limits)
+                || state.is_table(limits)
                 || (state.channel.as_ref())
                     .and_then(|channel| ledger.get_spend(&channel.parameters().funding_outpoint))
                     .is_some()

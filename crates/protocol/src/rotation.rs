@@ -468,9 +468,9 @@ impl VoteLimits {
             }
             if let Err(error) = self.check_slot(slot, seals) {
                 match seals[0].1.stage {
+                    // A table cannot close, so a split vote on it would otherwise stop every rotation.
                     SlotStage::Table { step_count }
-                        if !self.can_finish_steps
-                            && find_difference(seals, |seal| &seal.stage).is_none() =>
+                        if find_difference(seals, |seal| &seal.stage).is_none() =>
                     {
                         (plan.step_limits).insert((self.roster_index, slot), step_count);
                     }

@@ -359,7 +359,9 @@ impl Voter {
 
     /// Adopts the certified state of `report`, and returns its valid votes.
     fn adopt_slot_report(&self, report: &SlotReport) -> Result<Option<(Slot, SlotVotes)>, Refusal> {
-        if let Some(certified) = &report.certified {
+        if let Some(certified) = &report.certified
+            && self.check_table_unsealed(&certified.state).is_ok()
+        {
             self.adopt_state(certified.clone())?;
         }
         self.records.lock().adopt_reported_preimages(report);

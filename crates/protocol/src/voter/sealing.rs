@@ -8,7 +8,8 @@ use super::records::RecordKey;
 use super::slot_record::VoterSlot;
 use crate::ledger::LedgerView;
 use crate::{
-    Operation, Refusal, Request, Seal, SealError, Slot, SlotSeal, SlotStage, UnfundedSeal,
+    Operation, Refusal, Request, Seal, SealError, Slot, SlotSeal, SlotStage, SlotState,
+    UnfundedSeal,
 };
 
 impl Voter {
@@ -180,6 +181,14 @@ impl Voter {
                 | Request::CommitBallot(_)
         );
         if self.is_sealed && (is_close_vote || Role::get_required(request) == Role::Node) {
+            return Err(Refusal::Frozen);
+        }
+        Ok(())
+    }
+
+    /// The next roster may void a table's later certificate, so a sealed voter takes none.
+    pub(super) fn check_table_unsealed(&self, state: &SlotState) -> Result<(), Refusal> {
+        if self.is_sealed && state.is_table(&self.get_settings().limits) {
             return Err(Refusal::Frozen);
         }
         Ok(())

@@ -363,6 +363,7 @@ impl Voter {
                 Arc::new(transition)
             }
         };
+        self.check_table_unsealed(&transition.state)?;
         let certified = Arc::new(CertifiedState {
             certificate: Certificate::clone(certificate),
             state: transition.state.clone(),
@@ -379,6 +380,7 @@ impl Voter {
 
     pub(super) fn adopt_state(&self, certified: Arc<CertifiedState>) -> Result<Response, Refusal> {
         if certified.state.sequence >= self.records.lock().count_steps(certified.state.slot) {
+            self.check_table_unsealed(&certified.state)?;
             certified.verify(&self.cluster)?;
             self.records.lock().install_state(certified);
         }

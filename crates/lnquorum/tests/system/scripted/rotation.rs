@@ -9,7 +9,7 @@ use lnquorum_protocol::spend::{
 };
 use lnquorum_protocol::{
     Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate, CloseLimit,
-    LocalCommitment, Operation, Request, Response, Rule, SealError,
+    LocalCommitment, Operation, Refusal, Request, Response, Rule, SealError, StateSource,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, Counterparty, InProcessCluster, ScriptedChannel,
@@ -306,6 +306,65 @@ fn hidden_table_step_neither_blocks_a_rotation_nor_counts_after_it() {
         }
         node.update_allowances(AllowanceUpdate::default()).unwrap();
     }
+}
+
+/// A hostile node gives each voter another step, so that no step of the table can ever be certified.
+#[test]
+fn rotation_ends_a_split_vote_on_a_table() {
+    let mut cluster = start_cluster(2);
+    let node = &mut cluster.connect_node();
+    node.update_allowances(AllowanceUpdate::default()).unwrap();
+    let (slot, update) = (
+        node.settings.limits.allowance_slot,
+        Operation::UpdateAllowances(Default::default()),
+    );
+    for voter in 0..7 {
+        node.targets = vec![voter];
+        node.collect_votes(&node.prepare_step(slot, vec![update.clone(); usize::from(voter) + 2]));
+    }
+    node.targets = (0..7).collect();
+    node.update_allowances(AllowanceUpdate::default())
+        .unwrap_err();
+    let plan = check_seals(&cluster).unwrap();
+    let keys = (cluster
+        .keys
+        .rotate_keys(&plan, [0].into_iter().collect(), 2))
+    .unwrap();
+    for (voter, host) in cluster.hosts.iter().enumerate() {
+        host.lock().install_keys(&keys, voter == 0);
+        host.lock().reboot();
+    }
+    (node.cluster, cluster.keys) = (keys.cluster.clone(), keys);
+    node.relay_reports();
+    node.update_allowances(AllowanceUpdate::default()).unwrap();
+}
+
+/// The next roster voids that certificate, so no continuing device may sign with its state.
+#[test]
+fn sealed_voter_takes_no_hidden_certificate_of_a_table() {
+    let cluster = start_cluster(2);
+    let node = &mut cluster.connect_node();
+    node.update_allowances(AllowanceUpdate::default()).unwrap();
+    let slot = node.settings.limits.allowance_slot;
+    let step = node.prepare_step(slot, vec![Operation::UpdateAllowances(Default::default())]);
+    let (sealed, ballot) = (node.certified[&slot].clone(), node.collect_votes(&step));
+    let hidden = node.certify_step(&step, &ballot).unwrap();
+    node.call(0, Request::Adopt(hidden.clone()));
+    cluster.hosts[1].lock().reboot();
+    cluster.hosts[1].lock().core.stop_voting();
+    node.relay_reports();
+    for request in [
+        Request::Commit(Arc::new(hidden.certificate.clone())),
+        Request::Adopt(hidden),
+    ] {
+        assert_eq!(
+            node.call(1, request),
+            Some(Response::Refused(Refusal::Frozen))
+        );
+    }
+    let host = cluster.hosts[1].lock();
+    assert_eq!(host.core.get_certified(slot), Some(sealed));
+    assert_eq!(host.core.get_status(&cluster.ledger).reporters, None);
 }
 
 /// The replaced device adds the last signature to an amendment that two consoles have approved.

@@ -11,8 +11,7 @@ from node_actions import get_funding_spend
 from node_harness import poll_until
 from peer import build_addition
 from receipt_harness import read_files
-from wire_channel import COMMITMENT_SIGNED
-from wire_htlcs import process_messages
+from wire_htlcs import process_messages, process_until_idle
 
 OTHER_VOTERS = [f"device{index}" for index in range(5)] + ["witness0"]
 AMOUNT_MSAT = 50_000_000
@@ -26,12 +25,15 @@ def leave_pending_route(cluster, incoming, outgoing, expiry):
         return route_bytes in read_files(cluster.directory / name / "data")
 
     next_hop = b"\x80" + outgoing.channel_id + struct.pack(">QI", AMOUNT_MSAT, expiry)
+    # A failed HTLC first, so that the node owns the channel's steps and has its next point.
+    incoming.send_update(build_addition(1_000, expiry + 40))
+    incoming.commit_updates()
+    process_until_idle(incoming)
     incoming.send_update(build_addition(AMOUNT_MSAT, expiry + 40), next_hop=next_hop)
-    incoming.send_commitment()
-    incoming.expect_message(COMMITMENT_SIGNED)
     for name in OTHER_VOTERS:
         os.kill(cluster.initial_pids[name], signal.SIGSTOP)
-    incoming.send_revocation()
+    # The step that holds this commitment also routes its HTLC.
+    incoming.send_commitment()
     wait_until(lambda: has_route("witness1"), "the route on witness1")
     time.sleep(0.5)
     for name in ["node", "witness1", *OTHER_VOTERS]:

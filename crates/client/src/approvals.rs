@@ -116,7 +116,7 @@ impl Client {
         TableSlots::from_settings(&self.shared.approvals.read().versions)
     }
 
-    /// Fails if `allowance_slot` is not reserved, so that no HTLC can get an allowance.
+    /// Fails if `allowance_slot` is not reserved, so that no charge is recorded and no fee output is retired.
     pub fn check_allowance_slot(&self) -> Result<(), Violation> {
         let slot = self.get_settings().limits.allowance_slot;
         // The client reserves the payment slot itself.

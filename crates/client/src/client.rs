@@ -17,10 +17,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::ClientOptions;
-use crate::allowances::Allowances;
 use crate::approvals::Approvals;
 use crate::budgets::Budgets;
 use crate::catch_up::table_transfer::RecentTableSteps;
+use crate::charges::Charges;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::clock::Clock;
 use crate::error::{ClientError, Result};
@@ -59,7 +59,7 @@ pub(crate) struct Shared {
     pub slots: SlotTable,
     pub slot_pool: SlotPool,
     pub point_fetcher: PointFetcher,
-    pub allowances: Allowances,
+    pub charges: Charges,
     pub budgets: Budgets,
     pub recent_table_steps: Mutex<RecentTableSteps>,
     /// The earliest start of the next collection of reports, after one that saturated the links.
@@ -118,7 +118,7 @@ impl Client {
                 slots: SlotTable::default(),
                 slot_pool: SlotPool::default(),
                 point_fetcher: PointFetcher::default(),
-                allowances: Allowances::default(),
+                charges: Charges::default(),
                 budgets: Budgets::default(),
                 recent_table_steps: Mutex::default(),
                 next_collection_at: Mutex::default(),
@@ -154,7 +154,7 @@ impl Client {
                 client.wait_until_recovered().await;
                 tokio::join!(
                     client.run_slot_pool(),
-                    client.run_allowance_upkeep(),
+                    client.run_table_steps(),
                     client.run_budget_upkeep()
                 );
             });

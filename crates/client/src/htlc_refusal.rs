@@ -107,9 +107,9 @@ define_refusals! {
     UnreservedAllowanceSlot = "unreserved_allowance_slot", Outage,
         "allowance_slot is not a reserved slot",
         "amend it to a slot that `lnquorum channel reserve` prints";
-    StalledAllowanceTable = "stalled_allowance_table", Limit,
-        "the voters confirm no new allowance",
-        "check that the voters' bitcoinds show the fee reserve, and read the log of the node or gateway";
+    MissingStatements = "missing_statements", Limit,
+        "no update quorum has admitted the last budget",
+        "check that the voters' bitcoinds show the fee outputs, and read the log of the node or gateway";
 }
 
 impl fmt::Display for HtlcRefusal {

@@ -12,11 +12,11 @@
 //! | close and sweep | [`Client::sign_closing`], [`Client::force_close`], [`Client::sign_spend`] |
 //! | watch and operate | [`Client::list_records`], [`Client::get_health`] |
 
-mod allowances;
 mod approvals;
 mod backoff;
 mod budgets;
 mod catch_up;
+mod charges;
 mod claims;
 mod client;
 mod clock;

@@ -72,12 +72,12 @@ impl PreimageListing {
 }
 
 impl Client {
-    /// Checks that the incoming HTLC `source` can be claimed, and sets its allowance aside.
+    /// Checks that the incoming HTLC `source` can be claimed, and requests its budget.
     ///
     /// [`crate::PaymentReceiver::settle_payment`] calls it for every part, right before its decision.
     /// It does not wait, and a repeated call changes nothing. It returns
     /// [`Missing::Ledger`] while the ledger view is stale, behind K voters, or still searches for the
-    /// funding output or the fee reserve, and until the voters' views have confirmed the allowance. See
+    /// funding output or the fee reserve, and until an update quorum has the admitted budget. See
     /// [`Self::wait_for_allowances`].
     pub fn accept_payment_part(&self, source: Source) -> Result<()> {
         let Source { slot, htlc_id } = source;
@@ -124,8 +124,8 @@ impl Client {
         let is_balance_known = self.shared.options.ledger.is_balance_known();
         match self.request_allowance(&state, &htlc) {
             Err(_) if !is_balance_known => Err(Refusal::from(Missing::Ledger).into()),
-            // No watchtower pays from an unconfirmed allowance.
-            Ok(()) if !self.is_htlc_backed(slot, channel, &htlc) => {
+            // No watchtower pays from an unadmitted budget.
+            Ok(()) if !self.is_part_backed(slot, &htlc) => {
                 Err(Refusal::from(Missing::Ledger).into())
             }
             result => result,

@@ -30,7 +30,7 @@ pub(crate) struct Rosters {
 #[derive(Default)]
 pub(crate) struct StepGate {
     other_steps: TaskTracker,
-    /// It closes last, because the other steps can wait for an allowance.
+    /// It closes last, because the other steps can wait for a charge.
     table_steps: TaskTracker,
 }
 

@@ -121,31 +121,6 @@ impl Client {
         ledger_height.max(self.get_confirmed_height().unwrap_or(0))
     }
 
-    /// Returns the height that an update quorum has reached, by the voters' last statuses, or 0.
-    pub(crate) fn estimate_quorum_height(&self) -> u32 {
-        let links = self.shared.links.iter();
-        let mut heights =
-            Vec::from_iter(links.filter_map(|link| link.lock().status.as_ref()?.ledger_height));
-        heights.sort_unstable();
-        heights
-            .into_iter()
-            .nth_back(self.cluster().quorums().update - 1)
-            .unwrap_or(0)
-    }
-
-    /// Returns the least `max_locked_sat` that an update quorum accepts, by the voters' last statuses.
-    pub(crate) fn estimate_max_locked_sat(&self) -> u64 {
-        let links = self.shared.links.iter();
-        let mut amounts_sat = Vec::from_iter(
-            links.filter_map(|link| Some(link.lock().status.as_ref()?.max_locked_sat)),
-        );
-        amounts_sat.sort_unstable();
-        amounts_sat
-            .get(self.cluster().quorums().update - 1)
-            .copied()
-            .unwrap_or(0)
-    }
-
     fn list_statuses(&self) -> Vec<VoterStatus> {
         let links = self.shared.links.iter();
         links

@@ -84,7 +84,7 @@ async fn follow_pending_routes(node: &Node) {
         let pass = handles.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |handle| {
             let state = handle.get_state();
             // The step that holds an HTLC can route it too, and then no certified state has the HTLC.
-            let is_candidate = (node.client.uses_fee_outputs() && read_slots.insert(state.slot))
+            let is_candidate = read_slots.insert(state.slot)
                 || (state.channel.iter().flat_map(|channel| &channel.htlcs))
                     .any(may_have_pending_route);
             async move {

@@ -1,4 +1,4 @@
-"""While RequestAllowance waits for a confirmation, other calls on its slot must not wait for it.
+"""While RequestAllowance waits for its budget, other calls on its slot must not wait for it.
 
 Three voters restart without a ledger view, and in the control two.
 """

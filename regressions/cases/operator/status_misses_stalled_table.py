@@ -1,4 +1,4 @@
-"""`status` shows no problem while three voters confirm no allowance, because their bitcoinds' scans lack the reserve.
+"""`status` shows no problem while three voters admit no budget, because their bitcoinds' scans lack the reserve.
 
 --control: two voters' scans lack it, which leaves an update quorum.
 """
@@ -29,10 +29,10 @@ def check_status(cluster, is_control):
     def list_codes():
         return [problem["code"] for problem in cluster.get_status()["problems"]]
 
-    poll_until(lambda: "stalled_allowance_table" in list_codes(), 2 if is_control else 30)
+    poll_until(lambda: "missing_statements" in list_codes(), 2 if is_control else 30)
     codes = list_codes()
-    is_correct = not codes if is_control else "stalled_allowance_table" in codes
-    return is_correct, "stalled_allowance_table only without an update quorum", codes
+    is_correct = not codes if is_control else "missing_statements" in codes
+    return is_correct, "missing_statements only without an update quorum", codes
 
 
 run_check(check_status)

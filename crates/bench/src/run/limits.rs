@@ -79,10 +79,6 @@ impl DeploymentLimits {
 
 /// Raises the limits of `policy` until they back `forward_count` forwards of `traffic`, without quotas.
 fn raise_backing(policy: &mut Limits, traffic: &Traffic, forward_count: u64) {
-    if !policy.uses_fee_outputs {
-        let reserve_sat = forward_count * traffic.compute_mean_amount_sat();
-        return policy.fee_reserve_sat = policy.fee_reserve_sat.max(reserve_sat);
-    }
     if !needs_budget(traffic.compute_amount_sat(-MAX_AMOUNT_DEVIATIONS) * 1000) {
         let total_sat = forward_count * traffic.htlc_sat.min(MIN_BUDGETED_SAT);
         policy.max_unbudgeted_sat = policy.max_unbudgeted_sat.max(total_sat);
@@ -124,17 +120,18 @@ mod tests {
     }
 
     #[test]
-    fn only_large_workloads_change_limits() {
-        assert!(
-            list_changed_names(include_str!("../../../../workloads/slow_device.toml")).is_empty()
-        );
-        assert!(
-            list_changed_names(include_str!("../../../../workloads/full_channel.toml"))
-                .contains(&"allow_anchor_channels".into())
-        );
+    fn workload_changes_only_the_limits_that_it_needs() {
+        let list_names = |name| {
+            let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+            list_changed_names(&std::fs::read_to_string(path).unwrap())
+        };
+        assert!(list_names("mixed_amounts").is_empty());
+        assert_eq!(list_names("slow_device"), ["max_unbudgeted_sat"]);
+        assert_eq!(list_names("backed_forwards"), ["fee_reserve_sat"]);
+        assert!(list_names("full_channel").contains(&"allow_anchor_channels".into()));
         assert_eq!(
-            list_changed_names(include_str!("../../../../workloads/capacity.toml")),
-            ["fee_reserve_sat", "max_reservations_per_hour"]
+            list_names("capacity"),
+            ["max_reservations_per_hour", "max_unbudgeted_sat"]
         );
     }
 }

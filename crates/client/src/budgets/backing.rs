@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::{
-    Backing, BudgetId, Channel, LiveHtlc, Operation, Refusal, Route, Rule, Slot, SlotState, Source,
-    Ticket, Update, needs_budget,
+    Backing, BudgetId, Channel, LiveHtlc, Missing, Operation, Refusal, Route, Rule, Slot,
+    SlotState, Source, Ticket, Update, needs_budget,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -20,13 +20,16 @@ use crate::steps::driver::StepDriver;
 
 /// How long an HTLC that gets no outputs waits for the budgets that are ending.
 const END_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a part's refusal stands, so that each caller that has waited for it reads it.
+const PART_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// How far the budget of a received payment's part has come.
 pub(super) enum PartStatus {
     Pending,
     /// An update quorum has the state that admits it.
     Backed,
-    Failed(ClientError),
+    /// With the time of the failure.
+    Failed(ClientError, Instant),
 }
 
 impl Client {
@@ -34,7 +37,7 @@ impl Client {
     /// channel with `state`, into the channel of `outgoing_slot`, within its peer's quota. It does not
     /// wait, and a repeated call changes nothing. It also applies the rules `dust_exposure` and
     /// `fee_exposure`. A forward needs no call, but one before `RouteHtlc` avoids a needless route.
-    pub(crate) fn request_forward_backing(
+    pub fn request_forward_allowance(
         &self,
         state: &SlotState,
         htlc: &Htlc,
@@ -58,9 +61,7 @@ impl Client {
 
     /// Tells whether [`Self::obtain_forward_backing`] would succeed at once.
     pub fn is_forward_backed(&self, source: Source, ticket: Ticket) -> bool {
-        let state = self
-            .get_state(source.slot)
-            .filter(|_| self.uses_fee_outputs());
+        let state = self.get_state(source.slot);
         state.is_none_or(|state| {
             self.count_unbudgeted_forward(&state, source.htlc_id, ticket)
                 .is_ok()
@@ -73,10 +74,7 @@ impl Client {
     /// After [`ClientError::Rejected`], cancel the ticket and fail the HTLC. [`Self::submit`] calls it for
     /// each offer. It returns at once for a forward that a step would refuse for another reason.
     pub async fn obtain_forward_backing(&self, source: Source, ticket: Ticket) -> Result<()> {
-        let Some(state) = self
-            .get_state(source.slot)
-            .filter(|_| self.uses_fee_outputs())
-        else {
+        let Some(state) = self.get_state(source.slot) else {
             return Ok(());
         };
         self.count_unbudgeted_forward(&state, source.htlc_id, ticket)?;
@@ -104,8 +102,11 @@ impl Client {
     }
 
     /// Starts to back the incoming `htlc` of `state` as a part of a received payment, or returns why that
-    /// has failed. [`Self::is_part_backed`] tells when it has succeeded.
-    pub(crate) fn request_part_backing(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
+    /// has failed. It does not wait, and also applies the rules `dust_exposure` and `fee_exposure`.
+    ///
+    /// Call it once `htlc` is irrevocable, and fail the HTLC on an error that is not retryable. Only
+    /// [`Self::accept_payment_part`] permits the release of the preimage.
+    pub fn request_allowance(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
         let latest = self.check_incoming_htlc(state, htlc)?;
         if !needs_budget(htlc.amount_msat) {
             return self.count_unbudgeted(&latest, htlc, htlc.amount_msat);
@@ -116,14 +117,18 @@ impl Client {
         };
         let need = self.describe_need(latest.get_channel()?, htlc, None);
         self.with_index(|index| {
-            match index.parts.remove(&source) {
-                Some(PartStatus::Failed(error)) if !error.is_retryable() => return Err(error),
-                Some(PartStatus::Failed(_)) | None => {
+            match index.parts.get(&source) {
+                Some(PartStatus::Failed(error, failed_at))
+                    if !error.is_retryable() && failed_at.elapsed() < PART_RETRY_DELAY =>
+                {
+                    return Err(error.clone());
+                }
+                Some(PartStatus::Failed(..)) | None => {
                     self.check_need(index, &latest, &need)?;
                     index.parts.insert(source, PartStatus::Pending);
                     self.spawn(move |client| client.back_part(source));
                 }
-                Some(status) => drop(index.parts.insert(source, status)),
+                Some(PartStatus::Pending | PartStatus::Backed) => {}
             }
             Ok(())
         })?
@@ -142,7 +147,8 @@ impl Client {
     }
 
     /// Waits, for at most `request_timeout`, until no budget of `sources` is pending.
-    pub(crate) async fn wait_for_part_backing(&self, sources: &[Source]) {
+    /// [`Self::accept_payment_part`] reports the result.
+    pub async fn wait_for_allowances(&self, sources: &[Source]) {
         let deadline = self.compute_deadline();
         loop {
             let decided = self.shared.budgets.part_decided.notified();
@@ -164,10 +170,17 @@ impl Client {
             (live.may_need_reserve()).then(|| client.describe_need(channel, &live.htlc, None))
         };
         let result = async {
-            self.obtain_budgets(source.slot, find_need).await?;
+            match self.obtain_budgets(source.slot, find_need).await {
+                // Unlike a forward, a part holds up no other update, so it waits for the views.
+                Err(_) if self.lacks_fresh_quorum(0) => Err(Refusal::from(Missing::Ledger).into()),
+                result => result,
+            }?;
             self.store_state_on_quorum(source.slot).await
         };
-        let status = (result.await).map_or_else(PartStatus::Failed, |()| PartStatus::Backed);
+        let status = match result.await {
+            Ok(()) => PartStatus::Backed,
+            Err(error) => PartStatus::Failed(error, Instant::now()),
+        };
         self.with_index(|index| index.parts.get_mut(&source).map(|known| *known = status))
             .ok();
         self.shared.budgets.part_decided.notify_waiters();
@@ -220,6 +233,7 @@ impl Client {
         };
         timeout_at(deadline, obtain).await.unwrap_or_else(|_| {
             self.check_availability()?;
+            self.with_index(|index| index.statement_timeout_at = Some(Instant::now()))?;
             let actual = format_args!("none within {STATEMENT_TIMEOUT:?}");
             Err(build_refusal("an update quorum's statements", actual))
         })

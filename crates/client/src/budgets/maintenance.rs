@@ -36,9 +36,6 @@ type PassVersion = (u32, u32);
 impl Client {
     /// Bars stalled HTLCs, and makes a pass after each block. It never returns.
     pub(crate) async fn run_budget_upkeep(&self) {
-        if !self.uses_fee_outputs() {
-            return std::future::pending().await;
-        }
         let monitor_stalls = async {
             loop {
                 sleep(POLL_INTERVAL).await;

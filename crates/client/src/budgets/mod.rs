@@ -23,7 +23,7 @@ mod requests;
 mod stalled;
 pub(crate) mod statements;
 mod steps;
-pub(crate) mod tracker;
+mod tracker;
 mod unbudgeted;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +52,8 @@ use crate::error::{ClientError, Result};
 
 /// How long an HTLC waits for the statements on its budgets, and how long one query for them runs.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long [`Client::lacks_budget_statements`] reports such a timeout.
+const TIMEOUT_REPORT_DURATION: Duration = Duration::from_secs(60);
 /// An HTLC that ends later than this after its arrival lowers its peer's score.
 const MAX_PROMPT_DURATION: Duration = Duration::from_secs(90);
 
@@ -78,15 +80,21 @@ struct BudgetIndex {
     progress: BTreeMap<Slot, SlotProgress>,
     parts: BTreeMap<Source, PartStatus>,
     stalls: BTreeMap<Source, Stall>,
+    /// When an HTLC last timed out waiting for statements, unless a budget has got them since.
+    statement_timeout_at: Option<Instant>,
 }
 
 /// The height, the balance of the fee outputs and `confirmation_depth`.
 type LedgerVersion = (u32, u64, u32);
 
 impl Client {
-    /// Tells whether budgets back the HTLCs, instead of the allowance table.
-    pub fn uses_fee_outputs(&self) -> bool {
-        self.get_settings().limits.uses_fee_outputs
+    /// Tells whether the last HTLC that waited for statements on its budgets got none, within the last
+    /// minute and although an update quorum responds.
+    pub fn lacks_budget_statements(&self) -> bool {
+        let index = self.shared.budgets.index.lock();
+        let timeout_at = index.as_ref().and_then(|index| index.statement_timeout_at);
+        self.is_available()
+            && timeout_at.is_some_and(|time| time.elapsed() < TIMEOUT_REPORT_DURATION)
     }
 
     /// Follows a later certified state of `slot`, and starts what that makes due.
@@ -206,7 +214,7 @@ impl BudgetIndex {
             return;
         };
         let peer_id = channel.setup.peer_id;
-        for htlc in self.tracker.compare_state(slot, channel, now).1 {
+        for htlc in self.tracker.compare_state(slot, channel, now) {
             if htlc.duration > MAX_PROMPT_DURATION {
                 self.modify_scores(|quotas| quotas.record_late_htlc(peer_id));
             } else if htlc.is_fulfilled {

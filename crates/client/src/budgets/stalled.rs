@@ -96,8 +96,10 @@ impl BudgetIndex {
 }
 
 impl Client {
-    /// See [`Self::abandon_htlc`].
-    pub(crate) fn abandon_backing(&self, slot: Slot, htlc_id: u64) {
+    /// Declares that the caller will fail the incoming HTLC `htlc_id` of `slot`. If that failure is not
+    /// irrevocable within seconds, the client may remove the HTLC's route and bar it from routes in a
+    /// step of its own, which frees its backing.
+    pub fn abandon_htlc(&self, slot: Slot, htlc_id: u64) {
         let abandon = |index: &mut BudgetIndex| {
             let (state, now) = (self.get_state(slot)?, Instant::now());
             let channel = state.channel.as_ref()?;

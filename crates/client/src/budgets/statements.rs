@@ -84,6 +84,7 @@ impl StatementTally {
                 let progress = index.progress.entry(self.slot).or_default();
                 let votes = collector.into_votes();
                 progress.complete_statement(*key, self.sequence, votes, Instant::now());
+                (index.statement_timeout_at).take_if(|_| key.0 == StatementKind::Admission);
                 has_moved = true;
             }
         }

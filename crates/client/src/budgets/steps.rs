@@ -26,9 +26,6 @@ impl Client {
         parent: &SlotState,
         operations: &mut Vec<Operation>,
     ) -> Option<ProposedRequests> {
-        if !self.uses_fee_outputs() {
-            return None;
-        }
         let proposed = self.add_route_requests(parent, operations);
         if !parent.budgets.is_empty() {
             // A voter that has recorded the channel's close refuses an admission.

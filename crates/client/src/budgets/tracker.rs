@@ -1,4 +1,4 @@
-//! When incoming HTLCs start and stop needing the fee reserve. No I/O and no clock.
+//! How long incoming HTLCs need the fee reserve, which decides their peers' credits. No I/O and no clock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use lnquorum_protocol::{Channel, LiveHtlc, Slot};
 use tokio::time::Instant;
 
 #[derive(Default)]
-pub(crate) struct HtlcTracker {
+pub(super) struct HtlcTracker {
     /// By slot and id.
     htlcs: BTreeMap<(Slot, u64), TrackedHtlc>,
 }
@@ -18,20 +18,14 @@ struct TrackedHtlc {
 }
 
 /// An incoming HTLC that needs the fee reserve no more.
-pub(crate) struct EndedHtlc {
-    pub id: u64,
+pub(super) struct EndedHtlc {
     pub duration: Duration,
     pub is_fulfilled: bool,
 }
 
 impl HtlcTracker {
-    /// Returns the HTLCs that have arrived and ended since the previous state of `slot`.
-    pub fn compare_state<'a>(
-        &mut self,
-        slot: Slot,
-        channel: &'a Channel,
-        now: Instant,
-    ) -> (Vec<&'a LiveHtlc>, Vec<EndedHtlc>) {
+    /// Returns the HTLCs that have ended since the previous state of `slot`.
+    pub fn compare_state(&mut self, slot: Slot, channel: &Channel, now: Instant) -> Vec<EndedHtlc> {
         let htlcs = channel.htlcs.iter().chain(&channel.replaced_htlcs);
         let mut untracked: BTreeMap<_, _> = (htlcs.filter(|live| live.may_need_reserve()))
             .map(|live| (live.htlc.id, live))
@@ -44,8 +38,7 @@ impl HtlcTracker {
         let ended = (self
             .htlcs
             .extract_if((slot, 0)..=(slot, u64::MAX), has_ended))
-        .map(|((_, id), tracked)| EndedHtlc {
-            id,
+        .map(|(_, tracked)| EndedHtlc {
             duration: now - tracked.arrived_at,
             is_fulfilled: tracked.is_fulfilled,
         })
@@ -57,6 +50,6 @@ impl HtlcTracker {
             };
             ((slot, live.htlc.id), tracked)
         }));
-        (untracked.into_values().collect(), ended)
+        ended
     }
 }

@@ -43,9 +43,9 @@ pub struct Health {
     pub slot_pool_error: Option<String>,
     /// Why forwards were refused in the last minute.
     pub recent_refusals: Vec<HtlcRefusal>,
-    /// See [`Client::is_allowance_table_stalled`].
+    /// See [`Client::lacks_budget_statements`].
     #[serde(default)]
-    pub is_allowance_table_stalled: bool,
+    pub lacks_budget_statements: bool,
     /// The fee reserve, if the client's ledger view has its balance.
     pub fee_reserve: Option<FeeReserveUsage>,
 }
@@ -210,7 +210,7 @@ impl Client {
             free_slot_count,
             slot_pool_error,
             recent_refusals: self.shared.activity.list_recent_refusals(now),
-            is_allowance_table_stalled: self.is_allowance_table_stalled(),
+            lacks_budget_statements: self.lacks_budget_statements(),
             fee_reserve: self.with_validation_context(&self.get_settings(), |validation_context| {
                 validation_context.compute_reserve_usage(&states)
             }),
@@ -326,7 +326,7 @@ impl Client {
     /// Expires requests and notices silent voters.
     pub(crate) async fn run_monitor(self) {
         loop {
-            self.measure_confirmation_outage();
+            self.measure_view_outage();
             let started_at = Instant::now();
             tokio::time::sleep(MONITOR_INTERVAL).await;
             // If this process was stalled, the responses are waiting in its sockets.
@@ -340,11 +340,6 @@ impl Client {
                     .expire_requests(Instant::now(), self.shared.options.request_timeout);
             }
             self.update_availability();
-            if !self.is_available()
-                && let Some(time) = &mut *self.shared.allowances.stalled_since.lock()
-            {
-                *time = Instant::now();
-            }
         }
     }
 

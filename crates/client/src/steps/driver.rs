@@ -17,6 +17,7 @@ use crate::signing::outputs::{CommitmentSubject, count_commitment_jobs};
 use crate::signing::vote_lock::PlannedSession;
 use crate::slots::SlotEntry;
 use crate::steps::certification::VoteRequest;
+use crate::steps::lagging_voters::has_budgeted_route;
 use crate::steps::proposer::Proposer;
 use crate::steps::request::{StepRequest, count_peer_signatures};
 use crate::steps::standby::Standby;
@@ -98,15 +99,11 @@ impl StepDriver {
         if !matches!(operations[..], [] | [Operation::RaiseTicketFloor(_)]) {
             client.prefetch_points(slot);
         }
+        if has_budgeted_route(&operations) {
+            Box::pin(client.wait_for_fresh_quorum()).await;
+        }
         let _requests = (parent.as_ref())
             .and_then(|parent| client.add_budget_operations(&parent.state, &mut operations));
-        let adds_route = !client.uses_fee_outputs()
-            && operations
-                .iter()
-                .any(|operation| matches!(operation, Operation::RouteHtlc { .. }));
-        if adds_route {
-            Box::pin(client.wait_for_confirming_quorum()).await;
-        }
         client.shared.steps.rate.lock().count_step(Instant::now());
         let mut permit = client.shared.steps.permits.acquire().await.ok();
         let peer_signature_count = count_peer_signatures(&operations);
@@ -145,11 +142,9 @@ impl StepDriver {
                 PeerCheck::BeforeProposal => check_peer_signatures(transition).await?,
                 PeerCheck::AfterFailure => transition,
             };
-            let has_allowances = client.prepare_allowances(&transition.state).await;
+            client.prepare_table(&transition.state);
             let planned = match job_count {
-                Some(job_count)
-                    if is_locking && has_allowances && !transition.state.has_new_payment() =>
-                {
+                Some(job_count) if is_locking && !transition.state.has_new_payment() => {
                     client.plan_session(job_count).await
                 }
                 _ => None,
@@ -183,9 +178,6 @@ impl StepDriver {
         };
         entry.data.lock().has_own_step = true;
         let effects = transition.effects;
-        if adds_route {
-            client.assign_shares(&state);
-        }
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();

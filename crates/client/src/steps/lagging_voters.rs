@@ -5,16 +5,16 @@
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use lnquorum_channel::Side;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
-    Missing, Operation, Refusal, Settings, SlotState, Transition, ValidationContext, VoterStatus,
+    Missing, Operation, Refusal, Settings, Transition, ValidationContext, VoterStatus, needs_budget,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
-use crate::allowances::LAGGING_QUORUM_TIMEOUT;
 
+/// How long a call waits while lagging ledger views leave no update quorum.
+const LAGGING_QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The spends in `ledger` up to `height`. It has no unspent outputs, which no link check reads.
@@ -59,34 +59,34 @@ impl Client {
         }
     }
 
-    /// Waits until an update quorum can confirm allowances, or has been unable to for 5 s.
-    pub(super) async fn wait_for_confirming_quorum(&self) {
+    /// Waits until an update quorum has the ledger views that statements need, or has lacked them for 5 s.
+    pub(super) async fn wait_for_fresh_quorum(&self) {
         while self
-            .measure_confirmation_outage()
+            .measure_view_outage()
             .is_some_and(|duration| duration < LAGGING_QUORUM_TIMEOUT)
         {
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Returns for how long ledger views have kept a responding update quorum from confirming allowances.
-    pub(crate) fn measure_confirmation_outage(&self) -> Option<Duration> {
-        let is_lagging = self.find_quorum_value(VoterStatus::can_confirm_allowances) == Some(false);
-        let mut started_at = self.shared.steps.confirmation_outage_at.lock();
+    /// Returns for how long stale ledger views have kept a responding update quorum from admitting budgets.
+    pub(crate) fn measure_view_outage(&self) -> Option<Duration> {
+        let is_lagging = self.lacks_fresh_quorum(0);
+        let mut started_at = self.shared.steps.view_outage_at.lock();
         *started_at = is_lagging.then(|| started_at.unwrap_or_else(Instant::now));
         started_at.map(|time| time.elapsed())
     }
 
     /// Returns [`Missing::Ledger`] if `transition` needs a block that no update quorum has. So it does
-    /// for a route that would get no confirmation, because failing that back can need those views too.
+    /// for a route that would get no budgets, because failing that back can need those views too.
     pub(super) fn check_voter_views(
         &self,
         settings: &Settings,
         operations: &[Operation],
         transition: &Transition,
     ) -> Result<(), Refusal> {
-        if has_route_with_allowance(self, settings, operations, &transition.state)
-            && self.measure_confirmation_outage() >= Some(LAGGING_QUORUM_TIMEOUT)
+        if has_budgeted_route(operations)
+            && self.measure_view_outage() >= Some(LAGGING_QUORUM_TIMEOUT)
         {
             return Err(Missing::Ledger.into());
         }
@@ -127,23 +127,9 @@ impl Client {
     }
 }
 
-/// Tells whether `operations`, which result in `state`, route an HTLC that needs an allowance.
-fn has_route_with_allowance(
-    client: &Client,
-    settings: &Settings,
-    operations: &[Operation],
-    state: &SlotState,
-) -> bool {
-    let describe_source = |operation: &Operation| {
-        let (Operation::RouteHtlc { htlc_id, route }, Some(channel)) = (operation, &state.channel)
-        else {
-            return None;
-        };
-        let htlc = &channel.find_htlc(Side::Remote, *htlc_id)?.htlc;
-        let outgoing = client.get_state(route.slot)?;
-        (settings.limits)
-            .describe_incoming(state.slot, channel, htlc, outgoing.channel.as_ref())
-            .map(drop)
-    };
-    !settings.limits.uses_fee_outputs && operations.iter().find_map(describe_source).is_some()
+/// Tells whether `operations` route a forward that needs budgets.
+pub(super) fn has_budgeted_route(operations: &[Operation]) -> bool {
+    operations.iter().any(|operation| {
+        matches!(operation, Operation::RouteHtlc { route, .. } if needs_budget(route.amount_msat))
+    })
 }

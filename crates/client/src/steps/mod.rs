@@ -42,8 +42,8 @@ pub(crate) struct Steps {
     pub gate: StepGate,
     rate: Mutex<StepRate>,
     takeover: Takeover,
-    /// Since when no update quorum has the ledger views that a confirmation of allowances needs.
-    confirmation_outage_at: Mutex<Option<Instant>>,
+    /// Since when no update quorum has the ledger views that statements on budgets need.
+    view_outage_at: Mutex<Option<Instant>>,
 }
 
 impl Default for Steps {
@@ -53,7 +53,7 @@ impl Default for Steps {
             gate: StepGate::default(),
             rate: Mutex::default(),
             takeover: Takeover::default(),
-            confirmation_outage_at: Mutex::default(),
+            view_outage_at: Mutex::default(),
         }
     }
 }

@@ -14,6 +14,8 @@ use crate::steps::driver::StepDriver;
 use crate::steps::own_steps::build_empty_operation;
 use crate::{Client, ResumedSlot};
 
+/// From this depth of its close, voters archive a resolved channel.
+const RECENT_CLOSE_DEPTH: u32 = 100;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Client {
@@ -61,9 +63,9 @@ impl Client {
         });
     }
 
-    /// Calls [`Self::take_ownership`] in the background, if the channel of `slot` is open or has an
-    /// unrouted incoming HTLC. A pending step may route that HTLC, and a watchtower would close the
-    /// outgoing channel at the route's expiry, also after the close of the incoming one.
+    /// Calls [`Self::take_ownership`] in the background, if the channel of `slot` is open, recently
+    /// closed or has an unrouted incoming HTLC. A pending step may hold or route an HTLC, and a watchtower
+    /// would close the outgoing channel at the route's expiry, also after the close of the incoming one.
     pub fn spawn_ownership_step(&self, slot: Slot) {
         self.spawn(move |client| client.retry_ownership_step(slot));
     }
@@ -86,9 +88,10 @@ impl Client {
                     && live.removal.is_none()
                     && live.get_route().is_none()
             });
+            let spend = ledger.get_spend(&channel.parameters().funding_outpoint);
             has_unrouted_htlc
                 || (channel.phase == Phase::Ready
-                    && !ledger.is_known_spent(&channel.parameters().funding_outpoint))
+                    && spend.is_none_or(|spend| spend.depth < RECENT_CLOSE_DEPTH))
         })
     }
 }

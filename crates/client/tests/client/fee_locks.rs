@@ -6,7 +6,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use lnquorum_client::{Client, StepRequest};
 use lnquorum_protocol::{
-    Act, Allowance, AllowanceUpdate, FeeLock, LockedFee, Operation, PAYMENT_SLOT, Response, Update,
+    Act, Allowance, AllowanceUpdate, FeeLock, LockedFee, Operation, PAYMENT_SLOT, Response,
 };
 use tokio::time::sleep;
 
@@ -192,64 +192,4 @@ async fn close_quorum_accepts_the_minimum_lock_beside_all_that_the_last_confirma
             "version {version}"
         );
     }
-}
-
-/// The reserve is empty, so the first table gets no confirmation before its allowance has expired.
-#[tokio::test(start_paused = true)]
-async fn table_that_was_left_unconfirmed_inherits_a_live_htlc_after_a_move_back() {
-    let (cluster, _, channel) = start_with_channel(2).await;
-    let node = &channel.client;
-    let live = Allowance {
-        slot: channel.slot,
-        first_htlc_id: 0,
-        htlc_count: 1,
-        amount_msat: 0,
-        cltv_expiry: HEIGHT + 500,
-    };
-    let update = Update::Add {
-        amount_msat: 1_000_000,
-        payment_hash: [1; 32],
-        cltv_expiry: live.cltv_expiry,
-        funding: (),
-    };
-    let hold = channel.build_hold_with(&[], vec![update]);
-    channel.submit(vec![hold], None).await.unwrap();
-    let move_table = async |slot| {
-        let mut settings = Arc::unwrap_or_clone(node.get_settings());
-        (settings.version, settings.limits.allowance_slot) = (settings.version + 1, slot);
-        let approval = cluster.approve_act(Act::Amend(settings));
-        node.submit_approval(approval).await.unwrap();
-    };
-    let get_table = |slot| {
-        node.get_state(slot)
-            .unwrap()
-            .payments
-            .allowances
-            .clone()
-            .unwrap()
-    };
-
-    grant_allowance(node).await;
-    let other_slot = node.reserve_slot().await.unwrap().slot;
-    move_table(other_slot).await;
-    let update = AllowanceUpdate {
-        granted: [live].into(),
-        ..AllowanceUpdate::default()
-    };
-    let request = StepRequest {
-        slot: other_slot,
-        operations: vec![Operation::UpdateAllowances(Box::new(update))],
-        note: Vec::new(),
-        peer_nonce: None,
-    };
-    node.submit(request).await.unwrap();
-    sleep(Duration::from_secs(30)).await;
-    assert_eq!(get_table(other_slot).get_confirmed_version(), Some(1));
-    assert!(!get_table(PAYMENT_SLOT).accepts_entries());
-
-    *cluster.ledger.mined_count.lock() += 200;
-    move_table(PAYMENT_SLOT).await;
-    sleep(Duration::from_secs(60)).await;
-    assert_eq!(get_table(PAYMENT_SLOT).get_confirmed_version(), Some(2));
-    assert!(get_table(PAYMENT_SLOT).backs_allowance(&live));
 }

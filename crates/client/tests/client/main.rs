@@ -1,12 +1,12 @@
 //! The client against real voter state machines, over in-memory links on a paused clock.
 #![allow(clippy::unwrap_used)]
 
-mod allowances;
 mod amendments;
 mod budgets;
 mod byzantine_voters;
 mod catch_up;
 mod channel;
+mod charges;
 mod closing;
 mod cluster;
 mod deferred_check;

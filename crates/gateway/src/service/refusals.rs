@@ -19,7 +19,7 @@ pub(super) async fn report_refusals(client: &Client) {
             .filter(|refusal| refusal.get_scope() == RefusalScope::Limit);
         let current = [
             (client.check_allowance_slot().err()).map(|_| HtlcRefusal::UnreservedAllowanceSlot),
-            (health.is_allowance_table_stalled).then_some(HtlcRefusal::StalledAllowanceTable),
+            (health.lacks_budget_statements).then_some(HtlcRefusal::MissingStatements),
         ];
         let mask = (recent.chain(current.into_iter().flatten()))
             .fold(0, |mask, refusal| mask | refusal.get_mask());

@@ -584,6 +584,7 @@ fn send_backed_offer(
         if let Err(error) = client.obtain_forward_backing(source, ticket).await {
             tracing::debug!(source.slot, source.htlc_id, %error, "a forward gets no backing");
             let reason = match &error {
+                _ if client.lacks_budget_statements() => HtlcRefusal::MissingStatements,
                 ClientError::Rejected(refusal) => HtlcRefusal::from_rejection(refusal),
                 _ => HtlcRefusal::NoQuorum,
             };

@@ -158,9 +158,7 @@ impl ChannelTask {
     fn allocate_routes(&mut self, planner: &mut Planner) {
         self.drop_unheld_routes();
         let mut htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
-        if self.node.client.uses_fee_outputs() {
-            htlcs.extend(planner.list_budgeted_htlcs(&self.resolutions, &self.note.instructions));
-        }
+        htlcs.extend(planner.list_budgeted_htlcs(&self.resolutions, &self.note.instructions));
         for (htlc, instruction) in htlcs {
             if self.is_added_after_shutdown(htlc.id) {
                 self.refuse_forward(htlc.id, HtlcRefusal::IncomingClosing);

@@ -62,16 +62,6 @@ fn no_approval_order_pays_a_replaced_plan() {
 
 #[test]
 #[ignore = "builds a patched copy of the source"]
-fn no_table_batching() {
-    assert_caught(
-        "directed::concurrent_forwards_share_the_steps_of_the_allowance_table",
-        "no_table_batching",
-        "steps of the allowance table for",
-    );
-}
-
-#[test]
-#[ignore = "builds a patched copy of the source"]
 fn unchecked_logged_step() {
     assert_caught(
         "directed::logged_revocation_from_before_a_rotation_closes_no_channel",

@@ -361,12 +361,6 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "&& !self.is_still_valid(&step).await?",
         r#"&& !lnquorum_protocol::is_mutated("unchecked_logged_step") && !self.is_still_valid(&step).await?"#,
     ),
-    // A step of the allowance table has one entry of each kind.
-    (
-        "crates/client/src/allowances/table_steps.rs",
-        "(&mut self.queued, MAX_UPDATE_ENTRY_COUNT)",
-        r#"(&mut self.queued, if lnquorum_protocol::is_mutated("no_table_batching") { 1 } else { MAX_UPDATE_ENTRY_COUNT })"#,
-    ),
     // We never spend our anchor on the peer's commitment.
     (
         "crates/onchain/src/commitment.rs",

@@ -210,8 +210,8 @@ impl StatusReport {
                 htlc_refusal,
                 ..
             }) => {
-                let stall = (health.is_allowance_table_stalled)
-                    .then_some(HtlcRefusal::StalledAllowanceTable);
+                let stall =
+                    (health.lacks_budget_statements).then_some(HtlcRefusal::MissingStatements);
                 (
                     Vec::from_iter(htlc_refusal.or(stall)),
                     health.recent_refusals.clone(),
@@ -221,7 +221,7 @@ impl StatusReport {
                 (HtlcRefusal::ALL.iter().copied().filter(is_gateway_refusal)).partition(|refusal| {
                     matches!(
                         refusal,
-                        HtlcRefusal::UnreservedAllowanceSlot | HtlcRefusal::StalledAllowanceTable
+                        HtlcRefusal::UnreservedAllowanceSlot | HtlcRefusal::MissingStatements
                     )
                 })
             }

@@ -1,6 +1,5 @@
 //! What a large allowance table costs, and what a wrong clock leaves in it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,31 +7,33 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use lnquorum_client::{Client, MemoryLog, StepLog, StepRequest};
 use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT,
-    PaymentRecord, Response, Route, count_encoded_bytes,
+    AllowanceUpdate, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, PaymentRecord,
+    Response, Route, count_encoded_bytes,
 };
 use tokio::time::sleep;
 
 use crate::channel::{TestChannel, build_offer, start_with_channel};
 use crate::cluster::{HEIGHT, NOW_S, TestCluster, wait_until};
 
-const ALLOWANCE_COUNT: u32 = 16_000;
-const TABLE_BYTES: usize = 26 * ALLOWANCE_COUNT as usize;
+const CHARGE_COUNT: u32 = 7_000;
+const TABLE_BYTES: usize = 61 * CHARGE_COUNT as usize;
 
-async fn grant_allowances(client: &Client, slots: std::ops::Range<u32>) {
-    let build_allowance = |slot| Allowance {
-        slot,
-        first_htlc_id: client.get_state(PAYMENT_SLOT).unwrap().sequence,
-        htlc_count: 1,
+async fn add_charges(client: &Client, slots: std::ops::Range<u32>) {
+    let build_charge = |slot| Charge {
+        subject: ChargeSubject::Payment {
+            slot,
+            ticket: client.get_state(PAYMENT_SLOT).unwrap().sequence,
+            payment_hash: [0; 32],
+        },
         amount_msat: 1000,
-        cltv_expiry: HEIGHT + 100,
+        valid_until_s: NOW_S,
     };
-    submit_update(client, slots.map(build_allowance).collect()).await;
+    submit_update(client, slots.map(build_charge).collect()).await;
 }
 
-async fn submit_update(client: &Client, granted: BTreeSet<Allowance>) {
+async fn submit_update(client: &Client, charged: Vec<Charge>) {
     let update = AllowanceUpdate {
-        granted,
+        charged,
         ..AllowanceUpdate::default()
     };
     let request = StepRequest {
@@ -46,13 +47,13 @@ async fn submit_update(client: &Client, granted: BTreeSet<Allowance>) {
 
 async fn make_small_steps(client: &Client, step_count: u32) {
     for slot in 0..step_count {
-        grant_allowances(client, slot..slot + 1).await;
+        add_charges(client, slot..slot + 1).await;
     }
 }
 
 async fn start_with_large_table() -> (TestCluster, Arc<MemoryLog>, Client) {
     let (cluster, log, channel) = start_with_channel(2).await;
-    grant_allowances(&channel.client, 0..ALLOWANCE_COUNT).await;
+    add_charges(&channel.client, 0..CHARGE_COUNT).await;
     make_small_steps(&channel.client, 1).await;
     sleep(Duration::from_secs(2)).await;
     (cluster, log, channel.client)
@@ -127,8 +128,8 @@ async fn slow_voter_that_has_missed_too_many_steps_receives_the_table_once() {
     let (cluster, _, client) = start_with_large_table().await;
     drop(client.connect_voter(4));
     for _ in 0..2 {
-        let granted = (client.get_allowance_table().allowances.iter().copied()).collect();
-        submit_update(&client, granted).await;
+        let charged = (client.get_allowance_table().charges.iter().copied()).collect();
+        submit_update(&client, charged).await;
     }
     let byte_count = count_received_bytes(&cluster, 4);
     cluster.lock_host(4).round_trip = Duration::from_millis(300);
@@ -238,34 +239,4 @@ async fn clock_step_above_the_maximum_tip_age_blocks_no_payment() {
 #[tokio::test(start_paused = true)]
 async fn clock_step_below_the_maximum_tip_age_blocks_no_payment() {
     sign_offer_after_clock_step(2 * 3600).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn expired_allowance_is_dropped_only_at_a_height_that_an_update_quorum_has() {
-    for (lagging_count, expected_height) in [(2, HEIGHT - 19), (3, 0)] {
-        let (cluster, _, TestChannel { client, .. }) = start_with_channel(2).await;
-        for voter in 0..lagging_count {
-            cluster.set_hook(voter, |_, mut response| {
-                if let Response::Status(status) = &mut response {
-                    status.ledger_height = Some(HEIGHT - 20);
-                }
-                Some(response)
-            });
-        }
-        sleep(Duration::from_secs(3)).await;
-        let allowance = Allowance {
-            slot: 9,
-            first_htlc_id: 0,
-            htlc_count: 1,
-            amount_msat: 1000,
-            cltv_expiry: HEIGHT - 20,
-        };
-        submit_update(&client, [allowance].into()).await;
-        sleep(Duration::from_secs(3)).await;
-        client
-            .obtain_charge(ChargeSubject::Funding(1), 1)
-            .await
-            .unwrap();
-        assert_eq!(client.get_allowance_table().min_height, expected_height);
-    }
 }

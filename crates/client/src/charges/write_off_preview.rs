@@ -102,13 +102,13 @@ fn preview_plan(
     let mut planned = None;
     let result = charges.iter().try_for_each(|&charge| {
         plan.check_charge(&charge, validation_context)?;
-        planned.get_or_insert_with(|| plan.table.charges.clone());
-        plan.table.charges.add_charge(charge);
+        planned.get_or_insert_with(|| plan.charges.clone());
+        plan.charges.add_charge(charge);
         Ok(())
     });
-    let previewed = plan.table.charges.clone();
+    let previewed = plan.charges.clone();
     if let Some(planned) = planned {
-        plan.table.charges = planned;
+        plan.charges = planned;
     }
     result.map(|()| previewed)
 }

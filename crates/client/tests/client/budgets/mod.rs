@@ -52,10 +52,6 @@ impl Fixture {
     }
 
     async fn start_with_outputs(limits: Limits, values_sat: Vec<u64>) -> Self {
-        let limits = Limits {
-            uses_fee_outputs: true,
-            ..limits
-        };
         let (cluster, log) = (TestCluster::with_limits(2, limits), Arc::default());
         add_fee_outputs(&cluster, 0, values_sat);
         let client = cluster.start_node(&log).await;

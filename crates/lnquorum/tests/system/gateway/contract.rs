@@ -142,10 +142,7 @@ async fn calls_out_of_order_do_not_fail_the_channel_but_an_invalid_signature_doe
 
 #[tokio::test(flavor = "multi_thread")]
 async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
-    let mut fixture = Fixture::start_with(|options| {
-        (options.funds_fee_reserve, options.limits.uses_fee_outputs) = (false, true)
-    })
-    .await;
+    let mut fixture = Fixture::start_with(|options| options.funds_fee_reserve = false).await;
     fixture.open_channel().await;
     let (update, encoded) =
         super::build_addition(lnquorum_protocol::MIN_BUDGETED_SAT * 1000, PREIMAGE);

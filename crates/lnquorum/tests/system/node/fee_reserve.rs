@@ -26,7 +26,6 @@ const PAYMENT_SAT: u64 = 300_000;
 /// Starts a cluster whose fee outputs total [`RESERVE_SAT`].
 async fn start_with_small_reserve(configure: impl FnOnce(&mut ClusterOptions)) -> Fixture {
     let configure = |options: &mut ClusterOptions| {
-        options.limits.uses_fee_outputs = true;
         options.limits.fee_reserve_sat = RESERVE_SAT;
         configure(options);
     };
@@ -110,10 +109,7 @@ async fn sum_fees_sat(
 /// The peer never acknowledges the preimage, and times the HTLC out if it can.
 async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
     let fixture = Fixture::start_with(
-        |options| {
-            (options.limits, options.starts_watchtower) = (Limits::default(), true);
-            options.limits.uses_fee_outputs = true;
-        },
+        |options| (options.limits, options.starts_watchtower) = (Limits::default(), true),
         |_| {},
     )
     .await;

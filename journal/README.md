@@ -47,6 +47,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Shares of the fee reserve](reserve-shares.md)
 - [Half of a forward for each channel](half-shares.md)
 - [The race between a signature and the reserve's fees](reserve-race.md)
+- [Paying claims from budgets](budget-claims.md)
 - [Who pays on-chain fees](who-pays-fees.md)
 - [Pinning and missing fee estimates](mempool-pinning.md)
 - [Following Bitcoin Core 31](bitcoin-core-31.md)

@@ -680,3 +680,8 @@ A later row overrides an earlier one, and the README's known issues override bot
 | receipts | find | a recovery marks a claim that bitcoind rejects | open | No fix was tried. Expected failure: `node/rejected_claim_reveals_unpaid_preimage`. |
 | receipts | find | the node's second read reveals a preimage | open | No fix was tried; see second_read_reveals_preimage.md. |
 | rotation | seed 305741 | a rotation voids a payment's record | fixed | Seen only in the simulation. Test: `rotation_keeps_the_record_of_an_offered_part`. |
+| fees | README 1 and 2 | closes hold the reserve's outputs, or outnumber them | fixed up to each budget's cap | [Budgets](../budget-claims.md). `onchain/decoy_*`, `understated_estimate_admits_decoy_closes`, `stuck_closes_*`, `unsplit_reserve_*` and `hostile_node::budget_claims`. |
+| fees | README 8 | a split delays a close, or a recovery's claim | fixed | No claim with a budget waits for a maintenance: `onchain/split_delays_close_past_deadline` and `operator/pending_split_loses_forward_in_recovery`. |
+| fees | README, seen | some of 32 forwards that are due together expire | fixed up to each budget's cap | `onchain/unsplit_reserve_delays_capped_claims`, at 85 sat/vB. At the original 150, the claims cost 90% of the forwards and exceed their budgets: `capped_claims_outnumber_outputs` passes with 8 outputs in the pool, and loses 17 of 28 with one. |
+| fees | README, suspected | closes under 1,000 vB hold every output; shares exceed the balance after a restart | fixed | The first is `onchain/stuck_closes_starve_capped_claim`. The second concerned shares and splits, which no longer exist. |
+| recovery | README 9 and 27 | `--drain-early` misjudges HTLCs | fixed | See early_payout_misjudges_htlcs.md. |

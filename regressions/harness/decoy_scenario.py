@@ -1,4 +1,4 @@
-"""A gateway's caller occupies the reserve's only output with a decoy close, beside a paid forward.
+"""A gateway's caller causes a decoy close for each output of the reserve's pool, beside a paid forward.
 
 Blocks take 60 sat/vB, and the estimate is accurate. The decoy is an unsigned route of 1,100,000 sat into a channel with
 227 small HTLCs. Its close cannot confirm, and its cap is 550,000 sat.
@@ -6,9 +6,9 @@ Blocks take 60 sat/vB, and the estimate is accurate. The decoy is an unsigned ro
 
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_gateway_cluster
-from onchain_harness import wait_for_watchtower_passes
+from onchain_harness import set_mempool_policy, wait_for_watchtower_passes
 from peer import NODE, PEER, build_addition, build_fulfillment
-from reserve_scenario import EXTERNAL_ADDRESS, RESERVE_SAT
+from reserve_scenario import EXTERNAL_ADDRESS, RESERVE_SAT, double_fee_outputs
 from taproot import decode_taproot_address
 
 FORWARD_SAT, DECOY_SAT, SMALL_MSAT, SAT_PER_VB = 2_400_000, 1_100_000, 1_000_000, 60
@@ -49,15 +49,16 @@ def check_forward(
     output_count=1,
     forward_sat=FORWARD_SAT,
     reserve_sat=RESERVE_SAT,
-    rejects_splits=False,
     estimate_sat_per_vb=SAT_PER_VB,
 ):
     """Returns the result for `run_check`. Unless `is_forward_first`, the forward follows the decoy's highest fee.
 
-    The reserve has `output_count` equal outputs, and a decoy for each.
+    The pool has `output_count` equal outputs, and a decoy for each.
     """
     with run_gateway_cluster() as cluster:
-        cluster.call_ledger("simsetsplitrejection", rejects_splits)
+        set_mempool_policy(cluster)
+        double_fee_outputs(cluster)
+        cluster.amend_limits(f"max_unbudgeted_sat={RESERVE_SAT}")
         directory = cluster.node_directory
         approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
         cluster.run_command("wallet", "withdraw", "--dir", directory, "--approval", approval)
@@ -70,9 +71,6 @@ def check_forward(
             GatewayChannel(cluster, PEER, 3_000_000, push_sat * 1000)
             for push_sat in (0, 2_900_000) + (0, DECOY_SAT + 113_000) * output_count
         )
-        # This block confirms a split of the reserve.
-        wait_for_watchtower_passes(cluster)
-        cluster.mine_blocks(1)
         height = cluster.get_height()
         expiry = height + (75 if is_forward_first else 135)
         if is_forward_first:

@@ -1,7 +1,9 @@
 """Paid forwards whose upstream peers go offline, while the node is stopped and the wallet is empty."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
+from checks import CheckError, wait_until
 from node_actions import get_funding_spend
 from onchain_harness import NODE, open_channels, wait_for_watchtower_passes
 from wire_channel import UPDATE_ADD
@@ -57,12 +59,31 @@ def create_forwards(cluster, forwards, funding_sat):
     return incomings, expiries
 
 
+def start_maintenance(cluster):
+    """Raises `fee_reserve_sat` by 2,000,000, and waits until a maintenance transaction is in the mempool."""
+    cluster.amend_limits(f"fee_reserve_sat={RESERVE_SAT + 2_000_000}")
+    for _ in range(5):
+        with suppress(CheckError):
+            return wait_until(lambda: cluster.call_ledger("getrawmempool"), "a maintenance transaction", 12)
+        cluster.mine_blocks(1)
+    raise CheckError("no watchtower has broadcast a maintenance transaction")
+
+
+def double_fee_outputs(cluster):
+    """Doubles the fee outputs and `fee_reserve_sat`, which by default back only 22 forwards of 100,000 sat."""
+    cluster.run_command("sim-fee-outputs", "--dir", cluster.node_directory)
+    cluster.mine_blocks(3)
+    cluster.amend_limits(f"fee_reserve_sat={2 * RESERVE_SAT}")
+
+
 def list_unclaimed_amounts(cluster, forwards, feerates, funding_sat=1_000_000, failing_methods=(), output_count=1):
     """Returns the amounts of those of `forwards` that have no confirmed claim at their expiry.
 
     `feerates` maps a number of blocks before the first expiry to `(mining_sat_per_vb, estimate_sat_per_vb)`, which
-    apply after the watchtowers' passes at that height. The reserve has `output_count` equal outputs.
+    apply after the watchtowers' passes at that height. The reserve's pool has `output_count` equal outputs.
     """
+    if len(forwards) > 20:
+        double_fee_outputs(cluster)
     cluster.start_node()
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)

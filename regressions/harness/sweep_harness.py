@@ -11,6 +11,18 @@ def set_feerates(cluster, estimate, mining=None):
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": estimate, "mining_sat_per_vb": mining or estimate})
 
 
+def start_maintenance(cluster):
+    """Raises `fee_reserve_sat` by 2,000,000, and returns the txid of the watchtower's unconfirmed maintenance."""
+    approval = cluster.approve_act("limits fee_reserve_sat=12000000")
+    cluster.check_command(f"approval submit --dir device0 {approval}")
+    for _ in range(5):
+        if wait_until(lambda: cluster.call_ledger("getrawmempool"), 12):
+            break
+        cluster.mine_blocks(1)
+    (txid,) = cluster.call_ledger("getrawmempool")
+    return txid
+
+
 def start_sweep(cluster, outputs, sat_per_vb, limits=None):
     """Funds the wallet with `outputs`, pairs of a value in sat and a count, and waits for the first payout."""
     fund_address = cluster.fund_address

@@ -8,8 +8,8 @@ use futures::stream::FuturesUnordered;
 use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
     Act, Approval, Attested, Cluster, Missing, PAYMENT_SLOT, RecoveryPlan, Report, ReportRequest,
-    Request, Response, Rule, Settings, TableSlots, Violation, VoterIndex, VoterStatus,
-    find_node_key_version, find_replacement_amendments, list_recorded_amendments,
+    Request, Response, Rule, Settings, Violation, VoterIndex, VoterStatus, find_node_key_version,
+    find_replacement_amendments, list_recorded_amendments,
 };
 use tokio::time::Instant;
 
@@ -109,11 +109,6 @@ impl Client {
     pub(crate) fn get_settings_of_version(&self, version: u32) -> Result<Arc<Settings>, Missing> {
         let approvals = self.shared.approvals.read();
         (approvals.versions.get(version as usize).cloned()).ok_or(Missing::Settings(version))
-    }
-
-    /// Returns the slots that can have an allowance table.
-    pub(crate) fn get_table_slots(&self) -> TableSlots {
-        TableSlots::from_settings(&self.shared.approvals.read().versions)
     }
 
     /// Fails if `allowance_slot` is not reserved, so that no charge is recorded and no fee output is retired.

@@ -54,6 +54,8 @@ pub(super) struct Coins {
     pub holder_cache: HolderCache,
     follower: Follower,
     pool: Mutex<Pool>,
+    /// If set, the only outputs that count as this account's. It is locked after `pool`.
+    allowed_outpoints: Mutex<Option<BTreeSet<OutPoint>>>,
     /// Held while the pool is compared with the mempool.
     sync_lock: tokio::sync::Mutex<()>,
 }
@@ -93,8 +95,6 @@ pub(super) struct Lease {
     /// Limits [`Self::select_inputs`].
     pub limit: SpendingLimit,
     pub max_input_count: usize,
-    /// The largest confirmed output that [`Self::select_inputs`] adds.
-    pub max_input_sat: u64,
     unconfirmed: BTreeMap<OutPoint, Change>,
 }
 
@@ -118,13 +118,26 @@ impl Coins {
             holder_cache: HolderCache::default(),
             follower,
             pool: Mutex::new(pool),
+            allowed_outpoints: Mutex::default(),
             sync_lock: tokio::sync::Mutex::default(),
         })
     }
 
     /// Lists the confirmed outputs that no confirmed transaction spends, leased ones too.
     pub fn list_outputs(&self) -> Vec<(OutPoint, Amount)> {
-        self.follower.list_wallet_outputs(&self.script)
+        let mut outputs = self.follower.list_wallet_outputs(&self.script);
+        outputs.retain(|(outpoint, _)| self.is_allowed(outpoint));
+        outputs
+    }
+
+    /// Hides all outputs but `outpoints` from the selection and from the lists.
+    pub fn restrict_outputs(&self, outpoints: BTreeSet<OutPoint>) {
+        *self.allowed_outpoints.lock() = Some(outpoints);
+        self.pool.lock().changes.mark_changed();
+    }
+
+    pub fn is_allowed(&self, outpoint: &OutPoint) -> bool {
+        (self.allowed_outpoints.lock().as_ref()).is_none_or(|allowed| allowed.contains(outpoint))
     }
 
     /// Lists the values of [`Self::list_outputs`] in ascending order.
@@ -154,7 +167,6 @@ impl Coins {
             inputs,
             limit: SpendingLimit::All,
             max_input_count: MAX_SELECTED_COUNT,
-            max_input_sat: u64::MAX,
             unconfirmed: BTreeMap::new(),
         }
     }
@@ -172,10 +184,12 @@ impl Coins {
                 .follower
                 .get_unspent_output(&input.previous_output)?
                 .output;
-            (output.script_pubkey == self.script).then(|| WalletInput {
-                outpoint: input.previous_output,
-                value_sat: output.value.to_sat(),
-            })
+            (output.script_pubkey == self.script && self.is_allowed(&input.previous_output)).then(
+                || WalletInput {
+                    outpoint: input.previous_output,
+                    value_sat: output.value.to_sat(),
+                },
+            )
         });
         inputs.collect()
     }
@@ -229,18 +243,16 @@ impl Coins {
         value_sat: u64,
         unconfirmed: Unconfirmed,
         limit: SpendingLimit,
-        max_input_sat: u64,
     ) -> Option<(WalletInput, Option<Change>)> {
         let mut pool = self.pool.lock();
         pool.refresh(self);
-        let mut candidates = (pool.confirmed.range((value_sat, 0, OutPoint::null())..))
-            .take_while(|(value_sat, ..)| *value_sat <= max_input_sat);
+        let mut candidates = pool.confirmed.range((value_sat, 0, OutPoint::null())..);
         let sufficient = (candidates.clone())
             .find(|(.., outpoint)| !pool.funding_inputs.contains(outpoint))
             .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, limit))
             .or_else(|| candidates.next())
             .copied();
-        let largest = (pool.confirmed.iter()).rfind(|(value_sat, ..)| *value_sat <= max_input_sat);
+        let largest = pool.confirmed.last();
         let confirmed = (sufficient.or(largest.copied()))
             .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, limit));
         let is_usable = |change: &Change| {
@@ -366,22 +378,6 @@ impl Lease {
         self.inputs.iter().map(|input| input.value_sat).sum()
     }
 
-    /// Tells whether the inputs and the mempool's transactions leave half of the account's confirmed value.
-    /// It reads the mempool anew, because the pool can lack another process's spend of the last second.
-    pub async fn leaves_half_free(&self) -> bool {
-        let outputs = self.coins.list_outputs();
-        let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
-        let spenders = find_spenders(self.coins.follower.get_rpc(), &outpoints).await;
-        let (mut free_sat, mut total_sat) = (0, 0);
-        for ((outpoint, value), spender) in outputs.into_iter().zip(spenders) {
-            total_sat += value.to_sat();
-            if spender.is_none() && self.inputs.iter().all(|input| input.outpoint != outpoint) {
-                free_sat += value.to_sat();
-            }
-        }
-        2 * free_sat >= total_sat
-    }
-
     /// Adds outputs until there is at least one, and their total is at least
     /// `compute_required_sat(input_count)`.
     pub async fn select_inputs(
@@ -400,7 +396,7 @@ impl Lease {
             let missing_sat = required_sat.saturating_sub(self.sum_values_sat());
             let candidate = (self.inputs.len() < self.max_input_count).then(|| {
                 self.coins
-                    .take_candidate(missing_sat, unconfirmed, self.limit, self.max_input_sat)
+                    .take_candidate(missing_sat, unconfirmed, self.limit)
             });
             let Some((input, change)) = candidate.flatten() else {
                 if std::mem::replace(&mut is_synced, true) {

@@ -103,12 +103,7 @@ impl Broadcaster<'_> {
         let contested = vec![commitment.input[0].previous_output];
         let priority = ClaimPriority::from_close(&close, self.limits);
         let stake_cap_sat = self.limits.compute_max_claim_fee_sat(close.stake.total_sat);
-        (self.fee_estimator.claim_priorities).record_priority(
-            contested[0],
-            priority,
-            stake_cap_sat,
-            self.height,
-        );
+        (self.fee_estimator.claim_priorities).record_priority(contested[0], priority, self.height);
         if (self.pay_close_from_budgets(commitment, &anchor, &close, child)).await? {
             return Ok(());
         }
@@ -169,9 +164,6 @@ impl Broadcaster<'_> {
             deadline: close.deadline,
             replaced: child,
             parent: Some(commitment),
-            forward_sat: close.stake.forward_sat,
-            stake_cap_sat,
-            share_keys: Vec::new(),
         })
         .await
     }

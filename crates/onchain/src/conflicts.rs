@@ -52,18 +52,22 @@ impl Broadcaster<'_> {
     ) {
         // Each repetition within a block would round the feerate up.
         let last_attempt = self.fee_estimator.attempts.find_highest(outpoints);
-        if !is_rejection(error) || last_attempt.is_some_and(|attempt| attempt.height >= self.height)
+        if is_rejection(error)
+            && last_attempt.is_none_or(|attempt| attempt.height < self.height)
+            && self.is_rejection_unexplained(outpoints).await
         {
-            return;
+            self.record_attempt(outpoints, terms, wallet_weight, fee_sat);
         }
+    }
+
+    /// Tells whether the mempool's minimum feerate, or its spend of `outpoints`, cannot be read.
+    pub async fn is_rejection_unexplained(&self, outpoints: &[OutPoint]) -> bool {
         if self.rpc.get_min_feerate().await.is_ok()
             && let Ok(spenders) = self.rpc.get_mempool_spenders(outpoints).await
         {
             let spender = spenders.into_iter().flatten().next();
-            if spender.is_none() || find_entry(self.rpc, spender).await.is_some() {
-                return;
-            }
+            return spender.is_some() && find_entry(self.rpc, spender).await.is_none();
         }
-        self.record_attempt(outpoints, terms, wallet_weight, fee_sat);
+        true
     }
 }

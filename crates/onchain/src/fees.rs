@@ -129,12 +129,6 @@ pub(super) fn compute_descendant_budget_sat(
     terms.max_fee_sat.saturating_sub(fee_sat + increment_sat)
 }
 
-/// Returns the highest fee that a version with one fee input can replace within the cap of `terms`.
-pub(super) fn compute_max_replaceable_fee_sat(terms: &ClaimCosts) -> u64 {
-    let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, terms.compute_package_weight(1));
-    terms.max_fee_sat.saturating_sub(increment_sat)
-}
-
 /// Returns the lowest fee at which a claim of `weight` replaces `evicted`. It pays for all that it
 /// evicts, `evicted_sat`, and exceeds the feerate of the chunk of `evicted`, and before Core 31 its own.
 fn compute_eviction_fee_sat(

@@ -12,10 +12,10 @@ use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{Channel, Limits};
 
 use crate::OnChainError;
+use crate::budgets::HtlcKey;
 use crate::closing::{Closing, ClosingKind};
 use crate::preimages::IncomingPreimages;
 use crate::record::{ChannelRecord, OfferedHtlc, OutputTerms, get_protected_msat};
-use crate::shares::ShareKey;
 use crate::spend_events::{ScannedSpend, SpendType};
 
 /// In each channel format, an input of an HTLC transaction has at least this many witness elements,
@@ -44,8 +44,8 @@ pub(super) struct Claimable {
     pub deadline: Option<u32>,
     /// For an HTLC of our commitment, the amount of the forward that it is or backs; else 0.
     pub forward_sat: u64,
-    /// For an HTLC of our commitment, what its share belongs to.
-    pub share_key: Option<ShareKey>,
+    /// For an HTLC of our commitment, what its budget belongs to.
+    pub htlc_key: Option<HtlcKey>,
 }
 
 impl Claimable {
@@ -300,7 +300,7 @@ struct Action {
     min_height: u32,
     deadline: Option<u32>,
     forward_sat: u64,
-    share_key: Option<ShareKey>,
+    htlc_key: Option<HtlcKey>,
 }
 
 impl Action {
@@ -312,7 +312,7 @@ impl Action {
             min_height: 0,
             deadline: None,
             forward_sat: 0,
-            share_key: None,
+            htlc_key: None,
         }
     }
 }
@@ -462,7 +462,7 @@ impl OutputScan<'_> {
                 class,
                 deadline,
                 forward_sat,
-                share_key,
+                htlc_key,
                 ..
             }) => outputs.claimable.push(Claimable {
                 input: ClaimInput {
@@ -473,7 +473,7 @@ impl OutputScan<'_> {
                 class,
                 deadline,
                 forward_sat,
-                share_key,
+                htlc_key,
             }),
             None => outputs.waiting_sat += value_sat,
         }
@@ -632,7 +632,7 @@ impl OutputScan<'_> {
             _ => None,
         };
         let live = remote_signature.and_then(|_| self.channel.find_htlc(htlc.offerer, htlc.id));
-        let share_key = live.map(ShareKey::from_htlc);
+        let htlc_key = live.map(HtlcKey::from_htlc);
         let forward_sat = live.map_or(0, |live| get_protected_msat(live, self.preimages) / 1000);
         Some(if htlc.offerer == Side::Local {
             let action = match remote_signature {
@@ -656,7 +656,7 @@ impl OutputScan<'_> {
                 min_height: cltv_expiry,
                 deadline: Some(compute_timeout_deadline(cltv_expiry, self.limits)),
                 forward_sat,
-                share_key,
+                htlc_key,
                 ..action
             }
         } else {
@@ -678,7 +678,7 @@ impl OutputScan<'_> {
             Action {
                 deadline: Some(cltv_expiry),
                 forward_sat,
-                share_key,
+                htlc_key,
                 ..action
             }
         })

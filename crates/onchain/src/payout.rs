@@ -57,23 +57,28 @@ struct DrainPass<'a> {
 
 impl Wallet {
     /// Pays every confirmed output of `accounts` that is worth its fee to `destination`, which must be
-    /// that of the active recovery plan. Call it once no channel needs them for fees.
+    /// that of the active recovery plan. Call it once no channel needs them for fees, or with
+    /// `keeps_budgets`, which leaves the budgets of unresolved HTLCs.
     ///
     /// A payout in the mempool is replaced if it pays another script, or less than the estimate. So is
     /// an underpaying transaction that pays one of `funding_scripts`, whose channel would only have to
-    /// be closed again, and an underpaying split of the fee reserve. An underpaying withdrawal stays,
+    /// be closed again, and an underpaying maintenance transaction. An underpaying withdrawal stays,
     /// and the payout of its change pays for it.
     pub async fn drain(
         &self,
         destination: &Script,
         accounts: &[Account],
+        keeps_budgets: bool,
         funding_scripts: &BTreeSet<ScriptBuf>,
     ) -> Result<Drain, OnChainError> {
         let (rpc, cluster) = (self.follower.get_rpc(), self.backend.get_cluster());
         let limits = self.backend.get_limits();
         let max_feerate = FeeRate::from_sat_per_kwu(limits.max_bump_feerate_per_kw.into());
         let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?.min(max_feerate);
-        let outputs = (self.follower.list_account_outputs(cluster, accounts)).await?;
+        let mut outputs = (self.follower.list_account_outputs(cluster, accounts)).await?;
+        outputs.retain(|output| {
+            !keeps_budgets || (self.get_coins(output.account)).is_allowed(&output.input.outpoint)
+        });
         let spender_txids =
             BTreeSet::from_iter(outputs.iter().filter_map(|output| output.spending_txid));
         let mut pass = DrainPass {
@@ -136,7 +141,9 @@ impl DrainPass<'_> {
         let Some(&(account, first_input)) = spent.first() else {
             return Ok(());
         };
-        let inputs = Vec::from_iter(spent.iter().map(|(_, input)| *input));
+        // A maintenance transaction spends several accounts, and the payout of one replaces it.
+        let owned = spent.iter().filter(|(owner, _)| *owner == account);
+        let inputs = Vec::from_iter(owned.map(|(_, input)| *input));
         let entry = rpc.get_mempool_entry(txid).await?;
         let is_payout = original.output.len() == 1
             && original.lock_time.to_consensus_u32() == RecoveryPlan::PAYOUT_LOCK_TIME;
@@ -179,15 +186,13 @@ impl DrainPass<'_> {
         }
         let is_funding = (original.output.iter())
             .any(|output| self.funding_scripts.contains(&output.script_pubkey));
-        let reserve_script = &self.wallet.get_coins(Account::FeeReserve).script;
-        let is_split = account == Account::FeeReserve
-            && (original.output.iter()).all(|output| output.script_pubkey == *reserve_script);
-        if (is_funding || is_split)
+        let is_maintenance = self.wallet.is_maintenance(&original);
+        if (is_funding || is_maintenance)
             && self
                 .send_payout(account, &inputs, target, Some(txid))
                 .await?
         {
-            tracing::info!(%txid, "a payout has replaced this underpaying funding or split");
+            tracing::info!(%txid, "a payout has replaced this underpaying funding or maintenance");
             return Ok(());
         }
         self.parents.insert(txid, entry);
@@ -232,7 +237,7 @@ impl DrainPass<'_> {
                 unspent.push((account, input));
             }
         }
-        // Each child would pay for the whole parent, and a split of the reserve has many outputs.
+        // Each child would pay for the whole parent, and a maintenance has many outputs.
         let target = FeeTarget::new(self.feerate, None, None);
         let target = target.map(|target| target.with_fee_parent(entry));
         for account in Account::ALL {

@@ -4,6 +4,7 @@
 //! the claim may replace. The others' feerates are raised, so that a block confirms their change.
 
 pub(super) mod priority;
+mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,10 +31,8 @@ const REQUEST_LIFETIME_BLOCKS: u32 = 3;
 /// after a bump request, or for [`BUMP_TIMEOUT_BLOCKS`], cannot pay more.
 const BUMP_TIMEOUT: Duration = Duration::from_secs(30);
 const BUMP_TIMEOUT_BLOCKS: u32 = 2;
-/// A lower bound on the part of its feerate that a capped claim keeps with two extra outputs.
-const MIN_SPLIT_FEERATE_PERCENT: u64 = 70;
 
-/// A mempool claim, withdrawal or payout that spends confirmed outputs of an account.
+/// A mempool claim, withdrawal, payout or maintenance that spends confirmed outputs of an account.
 #[derive(Clone)]
 pub(super) struct InputHolder {
     pub txid: Txid,
@@ -48,19 +47,7 @@ pub(super) struct InputHolder {
     pub change: Option<WalletInput>,
     /// The spend of its change.
     pub child_txid: Option<Txid>,
-    /// Whether it pays several outputs to the account.
-    pub is_split: bool,
-}
-
-impl InputHolder {
-    /// Tells whether it is a split that has missed no block at `height`, and that its extra outputs alone
-    /// may keep below `feerate`. A replacement would gain little, and would remove those outputs.
-    pub fn is_pending_split(&self, feerate: FeeRate, height: u32) -> bool {
-        self.is_split
-            && self.paid.height >= height
-            && self.paid.feerate.to_sat_per_kwu() * 100
-                >= feerate.to_sat_per_kwu() * MIN_SPLIT_FEERATE_PERCENT
-    }
+    pub is_maintenance: bool,
 }
 
 /// The last read of one account's [`InputHolder`]s, with its time and height.
@@ -118,8 +105,9 @@ impl Broadcaster<'_> {
         let mut priority = self.find_claim_priority(&transaction).await;
         // Only a claim has a first input that is no output of the account.
         let first_input = transaction.input.first()?.previous_output;
+        let is_maintenance = self.wallet.is_maintenance(&transaction);
         let is_claim = priority.is_some()
-            || inputs.first()?.outpoint != first_input && {
+            || !is_maintenance && inputs.first()?.outpoint != first_input && {
                 let parent = find_transaction(self.rpc, first_input.txid).await?;
                 parent.output.get(first_input.vout as usize)?.script_pubkey != coins.script
             };
@@ -132,25 +120,21 @@ impl Broadcaster<'_> {
         }
         let change = coins.find_change(&transaction);
         let entry = find_entry(self.rpc, Some(txid)).await?;
-        let build_attempt = |entry: MempoolEntry| FeeAttempt {
-            feerate: entry.compute_feerate(),
-            height: entry.height,
-        };
-        let (mut paid, mut child_txid, mut next_change) = (build_attempt(entry), None, change);
+        let (mut paid, mut child_txid, mut next_change) = (FeeAttempt::from(&entry), None, change);
         while let Some(input) = next_change
             && let Some(spender) = find_spender(self.rpc, input.outpoint).await
             && let Some(child) = find_transaction(self.rpc, spender).await
         {
             let priorities = priority.zip(self.find_claim_priority(&child).await);
             priority = priorities.map(|(parent, child)| parent.merge_priority(child));
-            paid = paid.max(build_attempt(find_entry(self.rpc, Some(spender)).await?));
+            paid = paid.max(FeeAttempt::from(
+                &find_entry(self.rpc, Some(spender)).await?,
+            ));
             child_txid = child_txid.or(Some(spender));
             next_change = coins.find_change(&child);
         }
-        let outputs = transaction.output.iter();
-        let change_count = (outputs.filter(|output| output.script_pubkey == coins.script)).count();
         Some(InputHolder {
-            is_split: is_claim && change_count > 1,
+            is_maintenance,
             txid,
             entry,
             paid,
@@ -173,16 +157,13 @@ impl Broadcaster<'_> {
         Some(InputHolder {
             txid,
             entry,
-            paid: FeeAttempt {
-                feerate: entry.compute_feerate(),
-                height: entry.height,
-            },
+            paid: FeeAttempt::from(&entry),
             inputs: coins.list_outputs_spent_by(txid).await,
             is_claim: true,
             priority: None,
             change: None,
             child_txid: None,
-            is_split: false,
+            is_maintenance: false,
         })
     }
 

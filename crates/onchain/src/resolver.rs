@@ -23,7 +23,6 @@ use crate::mempool::{PreimageScan, find_spender, find_transaction};
 use crate::outputs::{ClaimClass, Claimable, OutputScan, Outputs};
 use crate::scheduler::Scheduler;
 use crate::spend_events::{ReportedSpends, ScannedSpend, SpendType};
-use crate::stake::ReserveDemand;
 use crate::{
     ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus, Role,
 };
@@ -143,7 +142,6 @@ impl<'a> Pass<'a> {
             fee_estimator,
             ..
         } = self.scheduler;
-        let role = self.scheduler.config.role;
         Broadcaster {
             backend: backend.as_ref(),
             rpc: follower.get_rpc(),
@@ -152,14 +150,8 @@ impl<'a> Pass<'a> {
             record,
             limits,
             height,
-            role,
+            role: self.scheduler.config.role,
             budgets: const { &ChannelBudgets::EMPTY },
-            demand: match role {
-                Role::Node => ReserveDemand::default(),
-                Role::Watchtower | Role::Recovery => wallet.fee_budget.get_demand(height, || {
-                    ReserveDemand::measure(&self.scheduler.list_states(), height, limits)
-                }),
-            },
         }
     }
 
@@ -572,7 +564,7 @@ impl<'a> Pass<'a> {
 
         let claimable = std::mem::take(&mut outputs.claimable);
         let claimable_sat: u64 = claimable.iter().map(|output| output.input.value_sat).sum();
-        let budgets = match claimable.iter().any(|output| output.share_key.is_some()) {
+        let budgets = match claimable.iter().any(|output| output.htlc_key.is_some()) {
             true => self.load_budgets(Some(&closing.transaction), limits).await,
             false => ChannelBudgets::EMPTY,
         };

@@ -48,6 +48,8 @@ pub(super) struct Scheduler {
     pub config: OnChainConfig,
     /// Has no empty value. It is locked after `table`.
     pub claimable_htlcs: Mutex<BTreeMap<Slot, ClaimableHtlcs>>,
+    /// Held by [`Self::update_free_outputs`], so that no result for an older table replaces a newer one.
+    pub free_outputs_lock: Mutex<()>,
     table: Mutex<Table>,
     wakeup: Notify,
     pass_finished: Notify,
@@ -135,6 +137,7 @@ impl Scheduler {
             events,
             config,
             claimable_htlcs: Mutex::default(),
+            free_outputs_lock: Mutex::default(),
             table: Mutex::default(),
             wakeup: Notify::new(),
             pass_finished: Notify::new(),
@@ -148,6 +151,7 @@ impl Scheduler {
         for record in records {
             self.update_record(record);
         }
+        self.update_free_outputs();
         let mut table = self.table.lock();
         table.update_routes();
         table.load_count -= 1;
@@ -529,6 +533,7 @@ impl Scheduler {
             tokio::select! {
                 biased;
                 Ok(()) = changes.changed() => {
+                    self.update_free_outputs();
                     self.check_spends();
                     if self.config.has_current_states {
                         self.check_deadlines();

@@ -1,13 +1,12 @@
-//! What a close rescues, and what the fee reserve backs.
+//! What a close rescues.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Channel, Limits, LiveHtlc, MIN_CLAIM_BLOCKS, Phase, PreimageHeights, Route, SlotState,
+    Backing, Channel, LiveHtlc, MIN_CLAIM_BLOCKS, Phase, PreimageHeights, Route, SlotState,
 };
 
 use crate::ChannelRecord;
@@ -20,7 +19,7 @@ use crate::record::get_protected_msat;
 pub(super) struct Stake {
     /// Our balance and the HTLCs that are worth claiming.
     pub total_sat: u64,
-    /// The part that the fee reserve backs: forwards and received payments.
+    /// The part that is forwards and received payments.
     pub forward_sat: u64,
     /// Whether an HTLC is worth claiming. Otherwise a missed deadline loses nothing more.
     pub has_htlc: bool,
@@ -154,30 +153,4 @@ pub(super) fn is_fulfillment_effective(
     let may_have_output = channel.find_offered_htlc(route.ticket).is_some()
         && (closing.output.iter()).any(|output| output.value.to_sat() == route.amount_msat / 1000);
     is_unrevoked && !may_have_output
-}
-
-/// The demand of all channels on the fee reserve.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ReserveDemand {
-    /// The part of the reserve that backs the incoming HTLCs.
-    pub backed_sat: u64,
-    /// Whether an HTLC may soon need an output of the reserve.
-    pub has_near_expiry: bool,
-}
-
-impl ReserveDemand {
-    pub fn measure(states: &[Arc<SlotState>], height: u32, limits: &Limits) -> Self {
-        let channels = states.iter().filter_map(|state| state.channel.as_ref());
-        let (mut incoming_sat, mut has_near_expiry) = (0u64, false);
-        for htlc in (channels.flat_map(|channel| &channel.htlcs)).map(|live| &live.htlc) {
-            has_near_expiry |= htlc.cltv_expiry.abs_diff(height) <= limits.min_expiry_gap_blocks;
-            if htlc.offerer == Side::Remote && htlc.cltv_expiry > height {
-                incoming_sat = incoming_sat.saturating_add(htlc.amount_msat / 1000);
-            }
-        }
-        Self {
-            backed_sat: incoming_sat.min(limits.fee_reserve_sat),
-            has_near_expiry,
-        }
-    }
 }

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Script, TxOut, Txid};
+use bitcoin::absolute::LockTime;
+use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_ledger::{Follower, LedgerView};
@@ -12,10 +13,9 @@ use lnquorum_protocol::spend::{
 };
 use parking_lot::Mutex;
 
-use crate::budget::FeeBudget;
 use crate::change_split::OutputShortage;
 use crate::coins::{Coins, Lease, MAX_SELECTED_COUNT, Unconfirmed};
-use crate::fee_lock::FeeLocker;
+use crate::daily_fees::DailyFees;
 use crate::fees::compute_fee_sat;
 use crate::tracker::Tracker;
 use crate::{Backend, OnChainError};
@@ -48,12 +48,9 @@ pub struct Wallet {
     coins: Arc<Coins>,
     /// In the order of [`Account::ALL`].
     account_coins: [Arc<Coins>; Account::ALL.len()],
-    pub(super) fee_budget: FeeBudget,
-    pub(super) fee_locker: FeeLocker,
+    pub(super) daily_fees: DailyFees,
     pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Arc<Mutex<HashMap<Txid, Lease>>>,
-    /// For the input of each split that a close's share has paid, the close's contested output and the fee.
-    pub(super) shared_split_fees_sat: Mutex<HashMap<OutPoint, (OutPoint, u64)>>,
 }
 
 impl Wallet {
@@ -65,22 +62,17 @@ impl Wallet {
             )
         });
         Self {
-            fee_locker: FeeLocker::new(backend.clone(), follower.clone()),
             tracker: Tracker::new(follower.clone(), {
                 let backend = backend.clone();
                 move || backend.get_limits().confirmation_depth
             }),
             backend,
             coins: account_coins[Account::Wallet as usize].clone(),
-            fee_budget: FeeBudget::new(
-                account_coins[Account::FeeReserve as usize].clone(),
-                follower.clone(),
-            ),
+            daily_fees: DailyFees::default(),
             account_coins,
             follower,
             output_shortage: Mutex::default(),
             funding_leases: Arc::default(),
-            shared_split_fees_sat: Mutex::default(),
         }
     }
 
@@ -97,6 +89,19 @@ impl Wallet {
 
     pub(super) fn get_coins(&self, account: Account) -> &Arc<Coins> {
         &self.account_coins[account as usize]
+    }
+
+    /// Tells whether `transaction` only moves confirmed outputs within the fee reserve. A withdrawal to the
+    /// reserve's own address has a lock time.
+    pub(super) fn is_maintenance(&self, transaction: &Transaction) -> bool {
+        let scripts = Account::RESERVE.map(|account| &self.get_coins(account).script);
+        let is_reserve = |output: &TxOut| scripts.contains(&&output.script_pubkey);
+        transaction.lock_time == LockTime::ZERO
+            && transaction.output.iter().all(is_reserve)
+            && transaction.input.iter().all(|input| {
+                (self.follower.get_unspent_output(&input.previous_output))
+                    .is_some_and(|unspent| is_reserve(&unspent.output))
+            })
     }
 
     /// Plans a transaction that pays `funding_outputs` from confirmed outputs, and reserves those

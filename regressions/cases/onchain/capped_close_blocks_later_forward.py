@@ -1,4 +1,4 @@
-"""A close that cannot confirm pays its cap from the reserve's only output, and a later, larger paid forward is lost.
+"""A close that cannot confirm pays its cap from the pool's only output, and a later, larger paid forward is lost.
 
 The wallet is empty. Blocks take 380 sat/vB throughout, and the estimate is accurate. The cap of the first close, with
 a forward of 1,100,000 sat and 28 more HTLCs, buys about 360 sat/vB. A paid forward of 2,000,000 sat expires 10 blocks

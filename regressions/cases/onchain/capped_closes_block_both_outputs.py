@@ -1,4 +1,4 @@
-"""Closes that cannot confirm pay their caps from both outputs of the reserve, and a later, larger paid forward is lost.
+"""Closes that cannot confirm pay their caps from both outputs of the pool, and a later, larger paid forward is lost.
 
 The wallet is empty. Blocks take 380 sat/vB throughout, and the estimate is accurate. The cap of two closes, each with
 a forward of 1,100,000 sat and 28 more HTLCs, buys about 360 sat/vB. A paid forward of 2,000,000 sat expires 10 blocks

@@ -6,4 +6,4 @@ With `--control` the decoy's route is left out.
 from decoy_scenario import check_forward
 from gateway_harness import run_check
 
-run_check(lambda: check_forward(is_forward_first=True, rejects_splits=True))
+run_check(lambda: check_forward(is_forward_first=True))

@@ -1,4 +1,4 @@
-"""A decoy close takes the only output of a reserve that is not split in advance, and a smaller forward is lost.
+"""A decoy close takes the only output of a pool of 1,999,999 sat, and a smaller forward is lost.
 
 With `--control` the decoy's route is left out.
 """

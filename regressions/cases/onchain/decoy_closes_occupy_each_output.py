@@ -1,4 +1,4 @@
-"""Three decoy closes take the reserve's three outputs, and a forward that is signed afterwards is lost.
+"""Three decoy closes take the pool's three outputs, and a forward that is signed afterwards is lost.
 
 With `--control` the decoys' routes are left out.
 """

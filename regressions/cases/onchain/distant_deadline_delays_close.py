@@ -1,4 +1,4 @@
-"""A force close waits until its HTLC is about to expire, if the reserve has one output and the wallet is empty.
+"""A force close waits until its HTLC is about to expire, if the pool has one output and the wallet is empty.
 
 The proxy changes only `estimatesmartfee`, which is lower for a later target, as bitcoind's is. `--control` omits it.
 """

@@ -1,4 +1,4 @@
-"""While `getrawtransaction` fails, a close on the reserve's only output is never replaced, and its forward is lost.
+"""While `getrawtransaction` fails, a close on the pool's only output is never replaced, and its forward is lost.
 
 The wallet is empty. The estimate is 20 sat/vB at the close, and then 40 sat/vB, which blocks take. With `--control` no
 method fails.

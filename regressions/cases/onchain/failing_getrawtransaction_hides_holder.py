@@ -1,4 +1,4 @@
-"""While `getrawtransaction` fails, a close that cannot confirm keeps the reserve's only output from a larger forward.
+"""While `getrawtransaction` fails, a close that cannot confirm keeps the pool's only output from a larger forward.
 
 The wallet is empty. Blocks take 200 sat/vB, which the cap of the first close does not buy. With `--control` no method
 fails.

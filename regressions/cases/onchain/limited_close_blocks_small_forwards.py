@@ -1,4 +1,4 @@
-"""A close that is limited to 117,000 sat holds the reserve's only output, and smaller paid forwards expire.
+"""A close that is limited to 117,000 sat holds the pool's only output, and smaller paid forwards expire.
 
 The wallet is empty. A close with a paid forward of 400,000 sat and 20 more HTLCs is broadcast at 20 sat/vB. Blocks
 then take 110 sat/vB, and the estimate is 175. Eight paid forwards of 100,000 sat expire one block after the first.

@@ -1,4 +1,4 @@
-"""With an overstated estimate the reserve's only output never splits, so paid forwards that are due together expire.
+"""With an overstated estimate the pool's only output never splits, so paid forwards that are due together expire.
 
 The node is stopped, and the wallet is empty. Blocks take 15 sat/vB. At the estimate of 177 sat/vB, each claim pays
 about half of its forward. With `--control` the estimate is accurate.

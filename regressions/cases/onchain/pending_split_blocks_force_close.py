@@ -1,26 +1,26 @@
-"""A split that no watchtower bumps holds the reserve's only output, and a force close without HTLCs never confirms.
+"""An underpaying maintenance holds the pool's only output, and a force close without HTLCs never confirms.
 
-The wallet is empty. The feerate rises from 1 to 20 sat/vB after the split. With `--control` the split confirms first.
+The wallet is empty. The feerate then rises from 1 to 20 sat/vB. With `--control` the maintenance confirms first.
 """
 
 import subprocess
 
 from onchain_harness import open_channels, run_check, wait_for_watchtower_passes
-from reserve_scenario import EXTERNAL_ADDRESS, RESERVE_SAT
+from reserve_scenario import EXTERNAL_ADDRESS, RESERVE_SAT, start_maintenance
 
 MAX_BLOCK_COUNT = 60
 
 
 def check_close(cluster, is_control):
-    cluster.call_ledger("simsetsplitrejection", False)
     cluster.start_node()
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     (channel,) = open_channels(cluster, [900_000_000])
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), RESERVE_SAT)
-    for _ in range(1 + is_control):
+    cluster.mine_and_wait(1)
+    start_maintenance(cluster)
+    if is_control:
         cluster.mine_and_wait(1)
-        wait_for_watchtower_passes(cluster)
     channel.socket.close()
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20, "estimate_sat_per_vb": 20})
     command = [cluster.binary, "channel", "close", "--dir", str(cluster.node_directory), channel.channel_id.hex()]

@@ -1,15 +1,14 @@
-"""A split that stalls at twice an understated estimate pays more than a small forward's cap, and that forward is lost.
+"""A maintenance that stalls at an understated estimate pays more than a small forward's cap, and that forward is lost.
 
-The wallet is empty, and the reserve has one output. The estimate is 11 sat/vB, and blocks take 25.
-With `--control` the estimate is 25 until the split has confirmed.
+The wallet is empty, and the pool has one output. The estimate is 11 sat/vB, and blocks take 25.
+With `--control` the estimate is 25 until the maintenance has confirmed.
 """
 
 from onchain_harness import run_check
-from reserve_scenario import Forward, check_all_claimed
+from reserve_scenario import Forward, check_all_claimed, start_maintenance
 
 
 def check_forward(cluster, is_control):
-    cluster.call_ledger("simsetsplitrejection", False)
     fund_script = cluster.fund_script
 
     def fund_after_fee_rise(script, amount_sat):
@@ -18,7 +17,9 @@ def check_forward(cluster, is_control):
         cluster.call_ledger(
             "simsetbehavior", {"mining_sat_per_vb": 25, "estimate_sat_per_vb": 25 if is_control else 11}
         )
-        return fund_script(script, amount_sat)
+        fund_script(script, amount_sat)
+        cluster.mine_and_wait(1)
+        start_maintenance(cluster)
 
     def kill_after_blocks(name):
         kill_participant(name)

@@ -1,4 +1,4 @@
-"""A pending withdrawal of 50,000 sat holds the reserve's only output after a fee rise, and a paid forward is lost.
+"""A pending withdrawal of 50,000 sat holds the pool's only output after a fee rise, and a paid forward is lost.
 
 The reserve has 20,000,000 sat, and the wallet is empty. With `--control` the withdrawal confirms before the rise.
 """

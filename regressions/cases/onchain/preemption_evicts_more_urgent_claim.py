@@ -1,6 +1,6 @@
 """A small close with blocks to spare takes the fee input of a large HTLC transaction in that one's last block.
 
-The reserve has one output. After an outage, the commitment confirms 1 block before the expiry. The estimate then rises
+The pool has one output. After an outage, the commitment confirms 1 block before the expiry. The estimate then rises
 from 1 to 2 sat/vB, and blocks still take 1. With `--control` the small forward is far from its expiry.
 """
 

@@ -1,4 +1,4 @@
-"""After a restart, a close on the reserve's only output stops at 117,000 sat, and a paid forward is lost.
+"""After a restart, a close on the pool's only output stops at 117,000 sat, and a paid forward is lost.
 
 The wallet is empty. The upstream peer has 20 more HTLCs pending. The close is broadcast at 20 sat/vB. Blocks then take
 110 sat/vB, and the estimate is 350. With `--control` the estimate is accurate.

@@ -1,9 +1,9 @@
-"""A close waits for a split of its fee input in its last blocks, and a paid forward is lost.
+"""Watchtowers return in a paid forward's last blocks, and its close waits instead of paying its cap.
 
-The reserve has one output of 10,000,000 sat, and the wallet is empty. Both watchtowers are stopped from the deposit
+The pool has one output of 10,000,000 sat, and the wallet is empty. Both watchtowers are stopped from the deposit
 until 2 blocks before the expiry. Blocks take the estimate of 100 sat/vB, and the close's cap buys about 160.
 With `--understated` they return 5 blocks before the expiry, and blocks take 140.
-With `--control` the estimate and the blocks are at 70, so the cap buys twice the estimate and the close does not wait.
+With `--control` the estimate and the blocks are at 70.
 """
 
 import sys
@@ -13,12 +13,10 @@ import reserve_scenario
 from onchain_harness import WATCHTOWER_NAMES, run_check
 from reserve_scenario import Forward, check_all_claimed
 
-EXPECTED_FAILURE = r"unclaimed at expiry: \[300000\]"
 RESTART_BLOCKS, MINING_SAT_PER_VB = (5, 140) if "--understated" in sys.argv else (2, 100)
 
 
 def check_forward(cluster, is_control):
-    cluster.call_ledger("simsetsplitrejection", False)
     fund_script, create_forwards = cluster.fund_script, reserve_scenario.create_forwards
 
     def fund_without_watchtowers(script, amount_sat):

@@ -6,12 +6,10 @@ Blocks take 140 sat/vB, and the earlier fees exceed its cap. With `--control` th
 from onchain_harness import run_check
 from reserve_scenario import Forward, list_unclaimed_amounts
 
-EXPECTED_FAILURE = r"unclaimed at expiry: \[.*360000\] sat"
 FORWARD_SAT = 360_000
 
 
 def check_forward(cluster, is_control):
-    cluster.call_ledger("simsetsplitrejection", False)
     forwards = [] if is_control else [Forward(400_000, pending_count=28)] * 2
     forwards.append(Forward(FORWARD_SAT, pending_count=20, expiry_offset=5))
     amounts_sat = list_unclaimed_amounts(cluster, forwards, {14: (140, 177)}, output_count=4)

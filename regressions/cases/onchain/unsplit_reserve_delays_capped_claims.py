@@ -1,16 +1,15 @@
-"""As `capped_claims_outnumber_outputs`, but the ledger rejects the split of the reserve's only output.
+"""32 paid forwards of 100,000 sat are due together, and some expire while they wait for an output of the reserve.
 
-With `--control` blocks take 100 sat/vB.
+The wallet and the pool are empty, so only the budgets pay. The estimate is 177 sat/vB, and blocks take 85, just below
+what the budgets buy. With `--control` the estimate is accurate.
 """
 
 from onchain_harness import run_check
 from reserve_scenario import Forward, check_all_claimed
 
-EXPECTED_FAILURE = r"unclaimed at expiry: \[100000"
-
 
 def check_forwards(cluster, is_control):
-    return check_all_claimed(cluster, [Forward(100_000)] * 28, {14: (100 if is_control else 150, 177)})
+    return check_all_claimed(cluster, [Forward(100_000)] * 32, {14: (85, 85 if is_control else 177)}, output_count=0)
 
 
 run_check(check_forwards)

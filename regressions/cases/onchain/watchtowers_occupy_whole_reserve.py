@@ -1,6 +1,6 @@
 """Two watchtowers each give half of the fee reserve to closes without a deadline, and a paid forward is then lost.
 
-The reserve has two outputs of 5,000,000 sat, and the wallet is empty. Blocks take 20 sat/vB throughout. The proxy
+The pool has two outputs of 5,000,000 sat, and the wallet is empty. Blocks take 20 sat/vB throughout. The proxy
 changes only `estimatesmartfee`, which is lower for a later target, as bitcoind's is. `--control` runs one watchtower.
 """
 

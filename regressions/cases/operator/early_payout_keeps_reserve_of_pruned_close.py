@@ -1,4 +1,4 @@
-"""`recover sweep --drain-early` must pay the fee reserve although an old close with an HTLC is in a pruned block.
+"""`recover sweep --drain-reserve` must pay the fee reserve although an old close with an HTLC is in a pruned block.
 
 Both channels of a forward close, and are resolved by the node. The ledger then prunes those blocks.
 With --control the channels have no HTLC.
@@ -10,7 +10,6 @@ from operator_harness import approve_plan, freeze_devices
 from rotation_harness import Peers, require_true, run_scenario, wait_until
 from sweep_harness import DEVICE_INDEXES
 
-EXPECTED_FAILURE = r"reserve_sat=20000000"
 BROADCAST_LATEST = b"\x04\x00"
 
 
@@ -33,7 +32,7 @@ def check_reserve(cluster, is_control):
     cluster.call_ledger("simsetbehavior", behavior)
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100 --drain-early")
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100 --drain-reserve")
     require_true(wait_until(lambda: "channels:" in cluster.read_log("sweep"), 60), "the sweep did not start")
     cluster.mine_blocks(30, 1, 0.5)
     reserve_sat, wallet_sat = map(cluster.get_balance, (cluster.reserve_address, cluster.wallet_address))

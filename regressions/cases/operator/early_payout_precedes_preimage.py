@@ -11,7 +11,6 @@ from operator_harness import approve_plan, freeze_devices
 from rotation_harness import Peers, require_true, run_scenario, wait_until
 from sweep_harness import DEVICE_INDEXES, set_feerates
 
-EXPECTED_FAILURE = r"is_claimed=False"
 BROADCAST_LATEST, CLAIM_HTLCS = b"\x04\x00", b"\x05"
 
 

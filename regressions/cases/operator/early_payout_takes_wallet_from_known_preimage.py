@@ -8,8 +8,6 @@ from operator_harness import approve_plan, freeze_devices
 from rotation_harness import DESTINATION, Peers, require_true, run_scenario, wait_until
 from sweep_harness import DEVICE_INDEXES
 
-EXPECTED_FAILURE = r"is_claimed=False"
-
 
 def check_claim(cluster, is_control):
     cluster.set_up(slot_pool_size=4)

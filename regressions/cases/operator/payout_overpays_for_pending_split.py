@@ -1,16 +1,16 @@
-"""`recover sweep` must pay only once for an underpaying split of the fee reserve, which has 23 outputs.
+"""`recover sweep` must pay only once for an underpaying maintenance of the fee reserve, which has 30 outputs.
 
-The feerate rises from 1 to 50 sat/vB after the split, and the watchtower is lost. With --control it confirms first.
+The feerate rises from 1 to 50 sat/vB after it, and the watchtower is lost. With --control it confirms first.
 """
 
 import struct
 
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import Peers, decode_address, require_true, run_scenario, wait_until
+from rotation_harness import Peers, decode_address, run_scenario
+from sweep_harness import DEVICE_INDEXES, start_maintenance
 
-DEVICE_INDEXES, OUTPUT_COUNT = (0, 1, 2), 23
-# The split and one payout of all its outputs have about 2,450 vB. That payout can have 20 other inputs.
-MAX_FEE_SAT = 200_000
+# The maintenance has about 1,500 vB, and the payouts of all 205 outputs 12,000 vB.
+MAX_FEE_SAT = 750_000
 
 
 def check_payout(cluster, is_control):
@@ -19,14 +19,13 @@ def check_payout(cluster, is_control):
     Peers(cluster, 1).open_channels([0])
     cluster.call_ledger("simfund", [{"value": 30_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
     cluster.mine_blocks(1)
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no split")
+    maintenance_txid = start_maintenance(cluster)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
-    (split_txid,) = cluster.call_ledger("getrawmempool")
-    # The only input follows the version, the segwit marker and flag, and the input count.
-    input_hash, input_vout = struct.unpack_from(
-        "<32sI", bytes.fromhex(cluster.call_ledger("getrawtransaction", split_txid)), 7
-    )
+    raw_transaction = bytes.fromhex(cluster.call_ledger("getrawtransaction", maintenance_txid))
+    # The inputs, of 41 bytes each, follow the version, the segwit marker and flag, and the input count.
+    input_hash, input_vout = struct.unpack_from("<32sI", raw_transaction, 7)
+    output_count = raw_transaction[7 + 41 * raw_transaction[6]]
     if is_control:
         cluster.mine_blocks(1)
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
@@ -34,9 +33,9 @@ def check_payout(cluster, is_control):
     approve_plan(cluster, DEVICE_INDEXES)
     cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = mine_until_exit(cluster, "sweep", 600)
-    spends = [cluster.call_ledger("simgetspend", f"{split_txid}:{vout}") for vout in range(OUTPUT_COUNT)]
+    spends = [cluster.call_ledger("simgetspend", f"{maintenance_txid}:{vout}") for vout in range(output_count)]
     input_spend = cluster.call_ledger("simgetspend", f"{input_hash[::-1].hex()}:{input_vout}")
-    if input_spend and input_spend["txid"] != split_txid:
+    if input_spend and input_spend["txid"] != maintenance_txid:
         spends = [input_spend]
     fee_sat = sum({spend["txid"]: spend["fee"] for spend in spends if spend}.values())
     reserve_sat = cluster.get_balance(cluster.reserve_address)

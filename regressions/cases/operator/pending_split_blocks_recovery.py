@@ -1,10 +1,11 @@
-"""`recover sweep` closes no channel while an underpaying split holds the reserve's only output.
+"""`recover sweep` closes no channel while an underpaying maintenance transaction holds the pool's only output.
 
-The wallet is empty. The feerate rises from 1 to 20 sat/vB after the split. With `--control` the split confirms first.
+The wallet is empty. The feerate then rises from 1 to 20 sat/vB. With `--control` the maintenance confirms first.
 """
 
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, Peers, decode_address, run_scenario, wait_until
+from rotation_harness import DESTINATION, Peers, decode_address, run_scenario
+from sweep_harness import start_maintenance
 
 DEVICE_INDEXES, MAX_BLOCK_COUNT = (0, 1, 2), 500
 
@@ -18,7 +19,7 @@ def check_recovery(cluster, is_control):
     (channel,) = peers.open_channels([0])
     cluster.call_ledger("simfund", [{"value": 10_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
     cluster.mine_blocks(1)
-    assert wait_until(lambda: cluster.call_ledger("getrawmempool"), 60)
+    start_maintenance(cluster)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     if is_control:

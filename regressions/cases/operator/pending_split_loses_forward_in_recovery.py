@@ -1,17 +1,16 @@
-"""`recover sweep` loses a paid forward whose fee cap is below the fee of a pending split.
+"""`recover sweep` loses a paid forward whose fee cap is below the fee of a pending maintenance.
 
-The reserve has one output of 10,000,000 sat, and the wallet is empty. The split pays 20 sat/vB. Then both watchtowers
-and the node are lost, and the feerate rises to 25 sat/vB. The outgoing channel has 12,000 sat of ours left, so no
-other close replaces the split. With `--control` the split confirms first.
+The pool has one output of 10,000,000 sat, and the wallet is empty. The maintenance pays 20 sat/vB. Then both
+watchtowers and the node are lost, and the feerate rises to 25 sat/vB. The outgoing channel has 12,000 sat of ours left,
+so no other close replaces the maintenance. With `--control` that confirms first.
 """
 
 import time
 
 import reserve_scenario
 from onchain_harness import NODE, WATCHTOWER_NAMES, run_check, wait_for_watchtower_passes
-from reserve_scenario import EXTERNAL_ADDRESS, RESERVE_SAT, Forward, create_forwards
+from reserve_scenario import EXTERNAL_ADDRESS, RESERVE_SAT, Forward, create_forwards, start_maintenance
 
-EXPECTED_FAILURE = r"is_claimed=False, is_closed=False"
 FORWARD_SAT, DEVICE_INDEXES = 40_000, (0, 1, 2)
 
 
@@ -39,15 +38,14 @@ def start_recovery(cluster):
 
 
 def check_forward(cluster, is_control):
-    cluster.call_ledger("simsetsplitrejection", False)
     cluster.start_node()
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), RESERVE_SAT)
     cluster.mine_and_wait(1)
-    # The split follows the first channel, and must not confirm with that channel's funding.
+    # The maintenance must not confirm with the channels' fundings.
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20 if is_control else 21, "estimate_sat_per_vb": 20})
-    wait_for_watchtower_passes(cluster)
+    start_maintenance(cluster)
     open_channels = reserve_scenario.open_channels
     # The forward takes nearly all of our balance in the outgoing channel.
     reserve_scenario.open_channels = lambda cluster, _, funding_sat: open_channels(

@@ -1,7 +1,7 @@
-"""`recover sweep` must end, and honor a new destination, although a split of the fee reserve is pending.
+"""`recover sweep` must end, and honor a new destination, although a maintenance of the fee reserve is pending.
 
-The feerate rises from 1 to 200 sat/vB after the split of 2,000,000 sat, and the watchtower is lost.
-With --control the split confirms first.
+The feerate rises from 1 to 200 sat/vB after that maintenance, and the watchtower is lost.
+With --control the maintenance confirms first.
 """
 
 import signal
@@ -9,7 +9,7 @@ import time
 
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import DESTINATION, Peers, decode_address, require_true, run_scenario, wait_until
-from sweep_harness import DEVICE_INDEXES, set_feerates
+from sweep_harness import DEVICE_INDEXES, set_feerates, start_maintenance
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 
@@ -23,8 +23,7 @@ def check_payout(cluster, is_control):
     Peers(cluster, 1).open_channels([0])
     cluster.call_ledger("simfund", [{"value": 2_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
     cluster.mine_blocks(1)
-    # A build without splits leaves the mempool empty.
-    wait_until(lambda: cluster.call_ledger("getrawmempool"), 15)
+    start_maintenance(cluster)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     if is_control:

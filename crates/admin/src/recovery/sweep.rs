@@ -27,10 +27,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct SweepOptions {
     /// The approved plan. Without one, only channels that peers close are swept, into the wallet.
     pub plan: Option<Approval>,
-    /// Whether to drain the accounts before every channel is resolved. The payout still waits for the
-    /// planned closes, until `confirmation_depth` blocks have confirmed none. The fee reserve also
-    /// waits for the planned channels with HTLCs.
+    /// Whether to drain the wallet before every channel is resolved. The payout still waits for the
+    /// planned closes, until `confirmation_depth` blocks have confirmed none.
     pub drains_early: bool,
+    /// Whether that early payout includes the fee reserve, except the budgets of unresolved HTLCs.
+    pub drains_reserve: bool,
     /// The key slots to search; by default all. The slot of each pending opening is searched too.
     pub slot_count: Option<Slot>,
 }
@@ -195,9 +196,7 @@ impl Recovery {
             let drains_early = options.drains_early
                 && (unclosed_count == 0 || height >= Some(last_close_height + depth));
             // The fee reserve stays for HTLC transactions, or for a later plan that names an omitted channel.
-            let accounts: &[Account] = if is_resolved
-                || drains_early && plan.is_some_and(|plan| !self.has_pending_htlcs(&onchain, plan))
-            {
+            let accounts: &[Account] = if is_resolved || drains_early && options.drains_reserve {
                 &Account::ALL
             } else if drains_early || awaits_only_peers {
                 &[Account::Wallet]
@@ -212,7 +211,7 @@ impl Recovery {
                 let drain = self.drain_wallet(
                     &onchain,
                     &plan.destination,
-                    accounts,
+                    (accounts, !is_resolved),
                     &mut account_outpoints,
                     &mut payout_errors,
                     &mut irreplaceable_txids,
@@ -377,20 +376,6 @@ impl Recovery {
         self.iter_channels().filter(is_omitted).count()
     }
 
-    /// Tells whether a channel that `plan` names has HTLCs, and outputs that are yet to be claimed.
-    fn has_pending_htlcs(&self, onchain: &OnChain, plan: &RecoveryPlan) -> bool {
-        self.iter_channels().any(|(state, channel)| {
-            !channel.htlcs.is_empty()
-                && (plan.commitments)
-                    .binary_search_by_key(&state.slot, |id| id.slot)
-                    .is_ok()
-                && self.get_funding_status(state.slot, channel) != FundingStatus::Unconfirmed
-                && onchain.get_abandoned_stake_sat(state.slot).is_none()
-                && (onchain.get_resolution(state.slot))
-                    .is_none_or(|status| status.pending_sat > 0 && !status.awaits_only_preimages)
-        })
-    }
-
     /// Returns whether a payout of `accounts` has failed, or any wallet output has a spend that is not
     /// confirmed yet. Adds the inputs of the payouts to `account_outpoints`, and logs each error that
     /// `last_errors`, those of the previous call, lacks. It updates `irreplaceable_txids`, and ignores
@@ -399,7 +384,7 @@ impl Recovery {
         &self,
         onchain: &OnChain,
         destination: &Script,
-        accounts: &[Account],
+        (accounts, keeps_budgets): (&[Account], bool),
         account_outpoints: &mut BTreeSet<OutPoint>,
         last_errors: &mut BTreeSet<String>,
         irreplaceable_txids: &mut BTreeSet<Txid>,
@@ -417,7 +402,7 @@ impl Recovery {
             .collect();
         let wallet = onchain.get_wallet();
         let drain = wallet
-            .drain(destination, accounts, &funding_scripts)
+            .drain(destination, accounts, keeps_budgets, &funding_scripts)
             .await?;
         for txid in &drain.payout_txids {
             tracing::info!(%txid, "paid the wallet to the destination");

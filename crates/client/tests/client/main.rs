@@ -13,7 +13,6 @@ mod deferred_check;
 mod drain;
 mod failover;
 mod faults;
-mod fee_locks;
 mod fencing;
 mod history;
 mod ledger_views;

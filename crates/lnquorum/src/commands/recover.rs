@@ -48,10 +48,12 @@ enum Step {
         /// The approved plan.
         #[arg(long, value_name = "FILE")]
         plan: PathBuf,
-        /// Pay out after the closes, although unresolved channels may need the wallet for fees.
-        /// The fee reserve stays while a planned channel with HTLCs is unresolved.
+        /// Pay out the wallet after the closes, although channels are unresolved. The fee reserve stays.
         #[arg(long)]
         drain_early: bool,
+        /// Like --drain-early, and also pay out the fee reserve, except the budgets of unresolved HTLCs.
+        #[arg(long)]
+        drain_reserve: bool,
     },
 }
 
@@ -157,7 +159,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 sweep,
                 plan,
                 drain_early,
-            } => sweep_funds(&sweep, &plan, drain_early).await,
+                drain_reserve,
+            } => {
+                let options = SweepOptions {
+                    drains_early: drain_early || drain_reserve,
+                    drains_reserve: drain_reserve,
+                    ..SweepOptions::default()
+                };
+                sweep_funds(&sweep, &plan, options).await
+            }
         }
     })
 }
@@ -268,7 +278,11 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
     )
 }
 
-async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> anyhow::Result<()> {
+async fn sweep_funds(
+    args: &SweepArgs,
+    plan_path: &Path,
+    mut options: SweepOptions,
+) -> anyhow::Result<()> {
     let cluster = super::approval::load_cluster(&args.dir)?;
     let file = ProposalFile::load(plan_path, &cluster)?;
     let Act::Recover(plan) = file.act() else {
@@ -283,11 +297,12 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
         }
     );
     let destination = plan.destination.clone();
-    let options = SweepOptions {
-        plan: Some(file.approval),
-        drains_early,
-        ..SweepOptions::default()
-    };
+    options.plan = Some(file.approval);
+    if options.drains_early && !options.drains_reserve {
+        println!(
+            "The fee reserve stays until every channel is resolved. `--drain-reserve` pays it out too."
+        );
+    }
     let recovery = Recovery::open(&args.dir).await?;
     let mut has_started = false;
     let print_progress = |progress: &Progress| {

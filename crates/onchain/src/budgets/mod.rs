@@ -3,6 +3,7 @@
 //! This module selects a channel's budgets, [`planner`] chooses the inputs and the fee of each claim, and
 //! [`payment`] reads the mempool for it and broadcasts the result.
 
+mod free_outputs;
 mod payment;
 mod planner;
 
@@ -48,6 +49,7 @@ impl HtlcKey {
 
 /// The proof that the voters have recorded a channel's close, and what they reported afterwards. From
 /// then on a budget for the channel that its record does not show as obsolete cannot end off chain.
+#[derive(Default)]
 pub(super) struct RecordedClose {
     source_states: Vec<Arc<SlotState>>,
     /// The budgets that a pending step admits. The node may hide its certificate.
@@ -71,15 +73,15 @@ impl Pass<'_> {
         limits: &Limits,
     ) -> ChannelBudgets {
         let (scheduler, slot) = (self.scheduler, self.slot);
-        if scheduler.config.role == Role::Node || !limits.uses_fee_outputs {
+        if scheduler.config.role == Role::Node {
             return ChannelBudgets::EMPTY;
         }
         let cluster = scheduler.backend.get_cluster();
         if self.cache.recorded_close.is_none() {
             match scheduler.backend.record_close(slot).await {
                 Ok(records) => {
-                    let close = RecordedClose::new(records.source_states);
-                    let close = self.cache.recorded_close.insert(close);
+                    let close = self.cache.recorded_close.insert(RecordedClose::default());
+                    close.source_states = records.source_states;
                     if let Some(record) = ChannelRecord::from_slot_record(records.record) {
                         close.add_pending_admissions(&record, cluster);
                         scheduler.update_record(record);
@@ -99,13 +101,6 @@ impl Pass<'_> {
 }
 
 impl RecordedClose {
-    fn new(source_states: Vec<Arc<SlotState>>) -> Self {
-        Self {
-            source_states,
-            pending_ids: BTreeSet::new(),
-        }
-    }
-
     /// Adds the admissions in the pending steps of `record` that have an update quorum's statements.
     fn add_pending_admissions(&mut self, record: &ChannelRecord, cluster: &Cluster) {
         for operation in record.list_pending_operations() {

@@ -17,7 +17,7 @@ use crate::broadcast::Broadcaster;
 use crate::commitment::PendingClose;
 use crate::conflicts::is_rejection;
 use crate::deadlines::count_escalation_blocks;
-use crate::escalation::FeeAttempt;
+use crate::escalation::{Escalation, FeeAttempt};
 use crate::fees::compute_package_feerate;
 use crate::mempool::{find_entry, find_spender, find_spenders};
 
@@ -58,11 +58,12 @@ impl Broadcaster<'_> {
                 entry.filter(|_| child.is_some() || spender != Some(outpoint.txid)),
             ),
         };
+        let previous = self.find_previous_attempt(&pending, commitment.input[0].previous_output);
         let plan = plan_anchor_spend(
             &Vec::from_iter(self.budgets.outputs.values().flatten().cloned()),
             &terms,
             channel.compute_max_commitment_weight(),
-            &self.build_schedule(deadline, deadline).await,
+            &self.build_schedule(deadline, deadline, previous).await,
             &pending,
         );
         (self.execute_plan(plan, anchor, Some(commitment))).await
@@ -94,7 +95,8 @@ impl Broadcaster<'_> {
             conflicts: entries.into_iter().flatten().chain(entry).collect(),
         };
         let terms = claims.compute_budget_terms(&self.record.state, self.limits)?;
-        let schedule = self.build_htlc_schedule(deadline).await;
+        let previous = self.find_previous_attempt(&pending, claims.inputs[0].outpoint);
+        let schedule = self.build_htlc_schedule(deadline, previous).await;
         let plan = plan_htlc_transaction(budgets, &terms, &schedule, &pending);
         self.execute_plan(plan, claims, None).await
     }
@@ -103,24 +105,56 @@ impl Broadcaster<'_> {
     /// fee, of HTLCs that need budgets.
     pub async fn compute_scheduled_feerate(&self, terms: &ClaimCosts, deadline: u32) -> FeeRate {
         let cap = compute_package_feerate(terms, 0, terms.max_fee_sat);
-        self.build_htlc_schedule(deadline)
+        self.build_htlc_schedule(deadline, None)
             .await
             .compute_feerate(cap)
     }
 
-    async fn build_htlc_schedule(&self, deadline: u32) -> FeeSchedule {
+    async fn build_htlc_schedule(
+        &self,
+        deadline: u32,
+        previous: Option<FeeAttempt>,
+    ) -> FeeSchedule {
         let cap_height = deadline.saturating_sub(count_escalation_blocks(self.limits));
-        self.build_schedule(deadline, cap_height).await
+        self.build_schedule(deadline, cap_height, previous).await
     }
 
-    async fn build_schedule(&self, deadline: u32, cap_height: u32) -> FeeSchedule {
+    async fn build_schedule(
+        &self,
+        deadline: u32,
+        cap_height: u32,
+        previous: Option<FeeAttempt>,
+    ) -> FeeSchedule {
+        let estimate = self.estimate_feerate(Some(deadline)).await;
+        let escalation = previous.and_then(|attempt| {
+            Escalation::new(
+                attempt,
+                self.height,
+                Some(deadline),
+                estimate.estimate.is_some(),
+            )
+        });
         FeeSchedule {
+            escalation: escalation
+                .map(|escalation| escalation.with_estimate(estimate.get_feerate())),
             height: self.height,
-            estimate: self.estimate_feerate(Some(deadline)).await.get_feerate(),
+            estimate: estimate.get_feerate(),
             max_feerate: FeeRate::from_sat_per_kwu(self.limits.max_bump_feerate_per_kw.into()),
             cap_height,
             step_count: count_escalation_blocks(self.limits),
         }
+    }
+
+    /// Returns the version that the mempool has, or else this process's last one for `contested`.
+    fn find_previous_attempt(
+        &self,
+        pending: &PendingClaim,
+        contested: OutPoint,
+    ) -> Option<FeeAttempt> {
+        let attempt = (self.fee_estimator.attempts).find_highest(&[contested]);
+        pending
+            .paid
+            .max(attempt.filter(|_| pending.conflicts.is_empty()))
     }
 
     /// Also announces `txid` again if that is due.
@@ -146,6 +180,9 @@ impl Broadcaster<'_> {
                 Ok(()) => !(self.record_budget_attempt(&spend, contested, claimed).await),
                 // A higher feerate, or a second look at the mempool, may get it accepted.
                 Err(error) if is_rejection(&error) && !is_near(spend.feerate, spend.cap) => {
+                    if self.is_rejection_unexplained(&[claimed]).await {
+                        self.record_feerate(&[contested], spend.feerate);
+                    }
                     return Err(error);
                 }
                 Err(error) if error.is_unavailable() => return Err(error),
@@ -202,11 +239,7 @@ impl Broadcaster<'_> {
         {
             return true;
         }
-        let attempt = FeeAttempt {
-            feerate: spend.feerate,
-            height: self.height,
-        };
-        attempts.record_attempt(&[contested], attempt);
+        self.record_feerate(&[contested], spend.feerate);
         false
     }
 }

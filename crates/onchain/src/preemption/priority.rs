@@ -111,19 +111,11 @@ struct PriorityTable {
 
 struct PriorityEntry {
     priority: ClaimPriority,
-    /// An upper bound on the claim's fee.
-    stake_cap_sat: u64,
     pass_height: u32,
 }
 
 impl ClaimPriorities {
-    pub fn record_priority(
-        &self,
-        outpoint: OutPoint,
-        priority: ClaimPriority,
-        stake_cap_sat: u64,
-        height: u32,
-    ) {
+    pub fn record_priority(&self, outpoint: OutPoint, priority: ClaimPriority, height: u32) {
         let mut table = self.0.lock();
         if table.pruned_height < height {
             table.pruned_height = height;
@@ -132,7 +124,6 @@ impl ClaimPriorities {
         }
         let entry = PriorityEntry {
             priority,
-            stake_cap_sat,
             pass_height: height,
         };
         table.entries.insert(outpoint, entry);
@@ -145,41 +136,6 @@ impl ClaimPriorities {
             .filter_map(|outpoint| Some(table.entries.get(outpoint)?.priority))
             .reduce(ClaimPriority::merge_priority)
     }
-
-    /// Tells whether the claim of `outpoints` may pay over `limit_sat`. Of the other claims that are still in
-    /// time, each that could replace that fee must yield to it. It must also be critical, at its
-    /// `deadline`, or ahead of a claim that can only wait for its confirmation.
-    pub fn may_block_others(
-        &self,
-        outpoints: &[OutPoint],
-        deadline: Option<u32>,
-        limit_sat: u64,
-        height: u32,
-    ) -> bool {
-        let Some(own) = self.find_priority(outpoints) else {
-            return false;
-        };
-        let table = self.0.lock();
-        // The pass at `height` may not have reached every channel yet.
-        let others = (table.entries.iter()).filter_map(|(outpoint, entry)| {
-            (!outpoints.contains(outpoint)
-                && entry.pass_height + 1 >= height
-                && entry.priority.last_height > height
-                && entry.priority.forward_sat > 0)
-                .then_some(entry)
-        });
-        let is_due = own.is_critical(height)
-            || deadline.is_some_and(|deadline| deadline <= height + 1)
-            || others.clone().any(|other| other.stake_cap_sat <= limit_sat);
-        is_due
-            && others
-                .filter(|other| other.stake_cap_sat > limit_sat)
-                .all(|other| {
-                    own.last_height > height
-                        && own.is_critical(height)
-                        && !other.priority.has_precedence(own, height)
-                })
-    }
 }
 
 #[cfg(test)]
@@ -187,7 +143,6 @@ mod tests {
     use super::*;
 
     const HEIGHT: u32 = 100;
-    const LIMIT_SAT: u64 = 117_000;
     const STATUSES: [HolderStatus; 4] = [
         HolderStatus::Sufficient,
         HolderStatus::Underpaying,
@@ -198,41 +153,6 @@ mod tests {
             has_missed_block: true,
         },
     ];
-
-    #[test]
-    fn only_a_due_claim_that_no_other_outranks_may_block_others() {
-        // The claim's deadline and last height, and the other claim with the height of its pass.
-        for (deadline, last_height, other, expected) in [
-            (102, 109, None, false),
-            (101, 108, None, true),
-            (101, 108, Some((116, 50, 100)), false),
-            (101, 108, Some((116, 50, 99)), false),
-            (101, 108, Some((116, 50, 98)), true),
-            (101, 108, Some((116, 0, 100)), true),
-            (101, 108, Some((100, 900, 100)), true),
-            (103, 103, Some((116, 900, 100)), true),
-            (103, 103, Some((103, 800, 100)), true),
-            (103, 103, Some((103, 900, 100)), false),
-            (103, 103, Some((102, 50, 100)), false),
-            (90, 90, None, true),
-            (90, 90, Some((116, 50, 100)), false),
-        ] {
-            let priorities = ClaimPriorities::default();
-            let outpoints = [0, 1].map(|vout| OutPoint {
-                vout,
-                ..OutPoint::null()
-            });
-            let own = ClaimPriority::new(Some(last_height), 800);
-            priorities.record_priority(outpoints[0], own, LIMIT_SAT + 1, HEIGHT);
-            if let Some((last_height, forward_sat, pass_height)) = other {
-                let priority = ClaimPriority::new(Some(last_height), forward_sat);
-                priorities.record_priority(outpoints[1], priority, LIMIT_SAT + 1, pass_height);
-            }
-            let actual =
-                priorities.may_block_others(&outpoints[..1], Some(deadline), LIMIT_SAT, HEIGHT);
-            assert_eq!(actual, expected, "claim {own:?}, other {other:?}");
-        }
-    }
 
     #[test]
     fn replacement_follows_deadlines_and_forward_totals() {

@@ -10,7 +10,6 @@ mod claims;
 mod draft;
 mod maintenance;
 mod remote_balance;
-mod reserve_split;
 mod transfer;
 mod wallet;
 
@@ -125,9 +124,6 @@ pub enum Purpose {
         /// The fee of the transfer, which determines its txid.
         transfer_fee_sat: u64,
     },
-    /// Divides one output of the fee reserve into outputs with these values in sat, and change. The
-    /// node may not request it.
-    ReserveSplit(Vec<u64>),
     /// Creates and collects fee outputs. The node may not request it.
     Maintenance(Box<Maintenance>),
 }
@@ -156,8 +152,7 @@ impl SpendRequest {
             | Purpose::WithdrawalPayout { .. }
             | Purpose::Drain(_)
             | Purpose::RemoteBalance(_)
-            | Purpose::Maintenance(_)
-            | Purpose::ReserveSplit(_) => &[],
+            | Purpose::Maintenance(_) => &[],
         }
     }
 
@@ -178,10 +173,7 @@ impl SpendRequest {
     /// replace or that a double spend withdraws. Only a shared anchor gets its fee from the wallet.
     pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         Rule::FeeReserve.require(
-            !matches!(
-                self.purpose,
-                Purpose::ReserveSplit(_) | Purpose::Maintenance(_)
-            ),
+            !matches!(self.purpose, Purpose::Maintenance(_)),
             "a watchtower's key for a maintenance of the fee reserve",
             "the node's key",
         )?;
@@ -276,9 +268,6 @@ impl SpendRequest {
                 wallet::draft_funding_bump(self, *slot, validation_context)?
             }
             Purpose::RemoteBalance(balance) => balance.draft_sweep(self, validation_context)?,
-            Purpose::ReserveSplit(values_sat) => {
-                reserve_split::draft_split(self, values_sat, validation_context)?
-            }
             Purpose::Maintenance(maintenance) => {
                 maintenance.draft_transaction(self, validation_context)?
             }
@@ -298,7 +287,7 @@ impl SpendRequest {
             | Purpose::RemoteBalance(_)
             | Purpose::WithdrawalPayout { .. } => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
-            Purpose::Withdrawal(_) | Purpose::ReserveSplit(_) | Purpose::Maintenance(_) => is_pool,
+            Purpose::Withdrawal(_) | Purpose::Maintenance(_) => is_pool,
             Purpose::Drain(_) => true,
         };
         Rule::FeeReserve.require(

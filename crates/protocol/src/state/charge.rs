@@ -96,8 +96,7 @@ impl Charge {
             | Purpose::WithdrawalPayout { .. }
             | Purpose::Drain(_)
             | Purpose::RemoteBalance(_)
-            | Purpose::Maintenance(_)
-            | Purpose::ReserveSplit(_) => return Ok(None),
+            | Purpose::Maintenance(_) => return Ok(None),
         };
         let mut amount_sat = request.fee_sat;
         for &slot in slots {

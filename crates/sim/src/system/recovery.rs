@@ -154,6 +154,7 @@ impl System {
             slot_count: Some(0),
             plan: run.plan.clone(),
             drains_early: run.drains_early,
+            drains_reserve: false,
         };
         self.simulation.spawn(&process.token, async move {
             let report = |progress: &_| tracing::debug!("{progress}");

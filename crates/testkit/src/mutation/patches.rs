@@ -34,117 +34,104 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // The watchtower pays no fee from the fee reserve.
     (
         "crates/onchain/src/fee_payment.rs",
-        "let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];",
-        r#"if lnquorum_protocol::is_mutated("no_fee_reserve") { return vec![build_attempt(FeeSource::Wallet)]; }
-        let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];"#,
+        "let mut attempts = vec![build_attempt(Account::FeeReserve)];",
+        r#"if lnquorum_protocol::is_mutated("no_fee_reserve") { return vec![build_attempt(Account::Wallet)]; }
+        let mut attempts = vec![build_attempt(Account::FeeReserve)];"#,
     ),
-    // A voter signs although another request names the output.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "(slots.first()).map_or(",
-        r#"(slots.first().filter(|_| !crate::is_mutated("budget_without_exclusion"))).map_or("#,
+        "crates/onchain/src/budgets/mod.rs",
+        "scheduler.config.role == Role::Node",
+        r#"scheduler.config.role == Role::Node || lnquorum_protocol::is_mutated("no_fee_reserve")"#,
     ),
-    // The index omits pending requests.
+    // A watchtower spends budgets after an ordinary read, without a record of the close.
     (
-        "crates/protocol/src/voter/budget_index.rs",
-        "Operation::RequestBudget(request) =>",
-        r#"Operation::RequestBudget(request) if !crate::is_mutated("budget_ignores_pending_requests") =>"#,
+        "crates/client/src/records/close_records.rs",
+        "let request = self.request_close(",
+        r#"if lnquorum_protocol::is_mutated("no_close_record") {
+            return Ok(ClosedRecords { record: self.read_record(slot).await?, source_states: self.list_states() });
+        }
+        let request = self.request_close("#,
     ),
-    // The index omits archived requests.
+    // It ignores a pending admission, or takes one without its statements.
     (
-        "crates/protocol/src/voter/budget_index.rs",
-        "let mut entries = self.remove_slot(slot);",
-        r#"let mut entries = self.remove_slot(slot);
-        if crate::is_mutated("budget_ignores_archived_requests") { entries = SlotEntries::default(); }"#,
+        "crates/onchain/src/budgets/mod.rs",
+        "(cluster.verify_budget_statements(std::slice::from_ref(operation))).is_ok()",
+        r#"!lnquorum_protocol::is_mutated("no_pending_admission")
+            && (lnquorum_protocol::is_mutated("unverified_admission") || cluster.verify_budget_statements(std::slice::from_ref(operation)).is_ok())"#,
     ),
-    // A voter signs for outputs that its ledger view lacks.
+    // It spends budgets that are unadmitted, obsolete or resolved.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "check_outputs(&budget.outputs, validation_context)?;",
-        r#"if !crate::is_mutated("budget_without_ledger_check") { check_outputs(&budget.outputs, validation_context)?; }"#,
+        "crates/onchain/src/budgets/mod.rs",
+        "(budget.is_admitted ||",
+        r#"(lnquorum_protocol::is_mutated("unadmitted_budget_pays") || budget.is_admitted ||"#,
     ),
-    // A voter signs with an old tip.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        ".filter(|tip_time_s| ",
-        r#".filter(|tip_time_s| crate::is_mutated("budget_with_old_tip") || "#,
+        "crates/onchain/src/budgets/mod.rs",
+        "!budget.is_obsolete(paid)",
+        r#"(lnquorum_protocol::is_mutated("obsolete_budget_pays") || !budget.is_obsolete(paid))"#,
     ),
-    // A voter signs for an unfunded channel, any expiry and during a suspension.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "check_budget_terms(budget, state, height, validation_context)?;",
-        r#"if !crate::is_mutated("budget_without_terms") { check_budget_terms(budget, state, height, validation_context)?; }"#,
+        "crates/onchain/src/budgets/mod.rs",
+        "!budget.is_resolved(incoming, Some(paid), ledger, limits)",
+        r#"(lnquorum_protocol::is_mutated("resolved_budget_pays") || !budget.is_resolved(incoming, Some(paid), ledger, limits))
+            // It omits a budget whose HTLC our newest commitment lacks.
+            && !(lnquorum_protocol::is_mutated("closing_commitment_only")
+                && matches!(budget.purpose, BudgetPurpose::Incoming(htlc)
+                    if state.get_newest_local_commitment().is_some_and(|local| !local.content.htlcs.contains(&htlc))))"#,
     ),
-    // K statements, or those of an earlier roster, admit and end a request.
+    // A close takes the smallest budgets first, or any number of them.
     (
-        "crates/protocol/src/budget/statements.rs",
-        "self.verify_quorum(&digest, votes, self.quorums().update)",
-        r#"if crate::is_mutated("budget_with_earlier_roster") { self.verify_quorum_of_any_roster(&digest, votes, self.quorums().update) } else {
-            self.verify_quorum(&digest, votes, if crate::is_mutated("budget_with_k_statements") { self.threshold().k().into() } else { self.quorums().update }) }"#,
+        "crates/onchain/src/budgets/planner/mod.rs",
+        "    (1..=ordered.len())",
+        r#"if lnquorum_protocol::is_mutated("smallest_pays") { ordered.reverse(); } (1..=ordered.len())"#,
     ),
-    // A budget's id covers only its slot and its index in the step.
     (
-        "crates/protocol/src/transition/budgets.rs",
-        "BudgetId(hash_tagged(",
-        r#"if crate::is_mutated("budget_id_without_step") { return BudgetId(hash_tagged("id", &(step.0, index))); }
-        BudgetId(hash_tagged("#,
+        "crates/onchain/src/budgets/planner/mod.rs",
+        "<= MAX_CLOSE_INPUT_COUNT",
+        r#"<= MAX_CLOSE_INPUT_COUNT || lnquorum_protocol::is_mutated("no_input_limit")"#,
     ),
-    // A forward needs no admission, or takes the outgoing budget of another route.
+    // Its cap is computed for its own size, also against a pin.
     (
-        "crates/protocol/src/budget/mod.rs",
-        "            budget.is_admitted\n",
-        r#"            if crate::is_mutated("budget_of_any_route") && route.is_some() && budget.get_route().is_some() { return true; }
-            (budget.is_admitted || crate::is_mutated("budget_without_admission"))
-"#,
+        "crates/onchain/src/budgets/planner/mod.rs",
+        "max_commitment_weight + MAX_CHILD_WEIGHT",
+        r#"if lnquorum_protocol::is_mutated("no_pin_size") { 0 } else { max_commitment_weight + MAX_CHILD_WEIGHT }"#,
     ),
-    // A budget of any value covers a share.
+    // It leaves nothing for the HTLC transactions.
     (
-        "crates/protocol/src/budget/sizing.rs",
-        "outputs.len() <= compute_max_output_count(share_sat)",
-        r#"crate::is_mutated("budget_below_share") || outputs.len() <= compute_max_output_count(share_sat)"#,
+        "crates/onchain/src/budgets/planner/mod.rs",
+        "kept_feerate.min(schedule.max_feerate)",
+        r#"if lnquorum_protocol::is_mutated("no_remainder") { FeeRate::ZERO } else { kept_feerate.min(schedule.max_feerate) }"#,
     ),
-    // A voter with a close votes for offers and admissions.
+    // A claim with a budget rises only after missed blocks.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "self.check_unclosed(step.header.slot)?;",
-        r#"if !crate::is_mutated("budget_use_after_close") { self.check_unclosed(step.header.slot)?; }"#,
+        "crates/onchain/src/budgets/planner/mod.rs",
+        "(self.cap_height.saturating_sub(self.height + 1)).min(self.step_count)",
+        r#"if lnquorum_protocol::is_mutated("no_cap_schedule") { self.step_count } else { (self.cap_height.saturating_sub(self.height + 1)).min(self.step_count) }"#,
     ),
-    // A voter with a close signs the end of an obsolete budget.
+    // The pool and the wallet pay before the claim has missed a block at its budget's cap.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "self.lock_for_update()?.check_unclosed(paid_slot)?;",
-        r#"if !crate::is_mutated("budget_end_after_close") { self.lock_for_update()?.check_unclosed(paid_slot)?; }"#,
+        "crates/onchain/src/budgets/planner/mod.rs",
+        "let target = schedule.compute_feerate(cap);",
+        r#"if lnquorum_protocol::is_mutated("pool_first") && schedule.estimate > cap { return Plan::Exhausted; }
+        let target = schedule.compute_feerate(cap);"#,
     ),
-    // A voter signs the end of a budget that is not obsolete.
+    // An HTLC with a budget counts toward the stake only if it is worth claiming at the estimate.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "let is_obsolete = ",
-        r#"let is_obsolete = crate::is_mutated("budget_end_while_live") || "#,
+        "crates/onchain/src/stake.rs",
+        "budgets.has_budget(key)",
+        r#"budgets.has_budget(key) && !lnquorum_protocol::is_mutated("estimate_abandons_budget")"#,
     ),
-    // A voter signs an end after one confirmation, or for an output that does not exist yet.
+    // The change of an anchor spend is a fee output, which a new budget can name.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        ">= Some(END_DEPTH)",
-        r#">= Some(if crate::is_mutated("budget_end_after_one_block") { 1 } else { END_DEPTH })
-                || (crate::is_mutated("budget_end_of_absent_output") && context.ledger.get_unspent_output(&output.outpoint).is_none())"#,
+        "crates/protocol/src/spend/claims.rs",
+        "let change_account = claims.select_change_account(request.account);",
+        r#"let change_account = if crate::is_mutated("change_is_fee_output") { request.account } else { claims.select_change_account(request.account) };"#,
     ),
-    // A voter signs the retirement of a needed output.
+    // Devices apply the feerate cap to a claim that spends fee outputs.
     (
-        "crates/protocol/src/voter/budgets.rs",
-        "let is_resolved = ",
-        r#"let is_resolved = crate::is_mutated("budget_retired_while_needed") || "#,
-    ),
-    // A voter reports a channel's budgets without recording its close.
-    (
-        "crates/protocol/src/voter/budgets.rs",
-        ".close_request.is_none() {",
-        r#".close_request.is_none() && !crate::is_mutated("budget_read_without_close") {"#,
-    ),
-    // A device signs any total of forwards without a budget.
-    (
-        "crates/protocol/src/voter/unbudgeted_forwards.rs",
-        ".filter(|_| !is_signed)",
-        r#".filter(|_| !is_signed && !crate::is_mutated("no_unbudgeted_limit"))"#,
+        "crates/protocol/src/spend/claims.rs",
+        "matches!(account, Account::Wallet | Account::FeeReserve)",
+        r#"(matches!(account, Account::Wallet | Account::FeeReserve) || crate::is_mutated("budget_feerate_cap"))"#,
     ),
     // Any K voters form a quorum.
     (
@@ -400,13 +387,13 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // The wallet pays a fee first, with any number of inputs.
     (
         "crates/onchain/src/fee_payment.rs",
-        "let is_replaceable = |input_count: &usize| {",
-        r#"if lnquorum_protocol::is_mutated("unbounded_fee_inputs") { return 128; } let is_replaceable = |input_count: &usize| {"#,
+        "fn compute_max_input_count(&self) -> usize {",
+        r#"fn compute_max_input_count(&self) -> usize { if lnquorum_protocol::is_mutated("unbounded_fee_inputs") { return 128; }"#,
     ),
     (
         "crates/onchain/src/fee_payment.rs",
         "        attempts\n",
-        r#"attempts.sort_by_key(|attempt| attempt.source != FeeSource::Wallet && lnquorum_protocol::is_mutated("unbounded_fee_inputs")); attempts"#,
+        r#"attempts.sort_by_key(|attempt| attempt.account != Account::Wallet && lnquorum_protocol::is_mutated("unbounded_fee_inputs")); attempts"#,
     ),
     // The devices and the node accept any number of forwards that are not worth claiming.
     (

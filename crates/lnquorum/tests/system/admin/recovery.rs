@@ -260,7 +260,8 @@ impl RecoveryTest {
         } = &self.scenario;
         let destination = build_external_address(Network::Regtest).script_pubkey();
         let is_ours = |script: &ScriptBuf| {
-            [wallet_script, &self.scenario.reserve_script, &destination].contains(&script)
+            [wallet_script, &destination].contains(&script)
+                || self.scenario.reserve_scripts.contains(script)
         };
         let (rpc, mut fee_sat) = (ledger.get_rpc(), 0);
         for height in base_height - 5..=self.scenario.mine(0).await {

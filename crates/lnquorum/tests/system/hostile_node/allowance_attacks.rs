@@ -7,8 +7,8 @@ use bitcoin::OutPoint;
 use lnquorum_channel::Side;
 use lnquorum_protocol::spend::{Purpose, WalletInput, build_funding_transaction};
 use lnquorum_protocol::{
-    Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
-    Slot, Update, VoterIndex,
+    Act, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route, Slot, Update,
+    VoterIndex,
 };
 use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add, build_preimage};
 
@@ -50,14 +50,6 @@ fn forward_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
     };
     testbed.submit(1, Operation::RouteHtlc { htlc_id: id, route })?;
     testbed.send_update(2, build_forward(id, route))
-}
-
-pub fn grant_allowance(testbed: &mut Testbed, allowance: Allowance) {
-    let update = AllowanceUpdate {
-        granted: [allowance].into(),
-        ..AllowanceUpdate::default()
-    };
-    testbed.node.update_allowances(update).unwrap();
 }
 
 pub fn pay_daily_limit_through_each_signer(testbed: &mut Testbed) -> AttackResult {

@@ -24,7 +24,6 @@ fn start_testbed(has_fee_outputs: bool) -> Testbed {
         (options.limits.uses_fee_outputs, options.starts_watchtower) = (true, false);
         options.funds_fee_reserve = has_fee_outputs;
     });
-    testbed.accept_splits();
     testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
     testbed
 }

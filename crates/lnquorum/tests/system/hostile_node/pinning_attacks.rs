@@ -126,7 +126,7 @@ fn the_node_can_neither_pin_a_penalty_nor_pay_half_of_it_as_fee() {
     );
     assert!(testbed.broadcast_transaction(&result.unwrap()));
     confirm_watchtower_claim(testbed, input.outpoint);
-    let expected_sat = 2 * DEPOSIT_SAT + RESERVE_SAT + input.value_sat;
+    let expected_sat = 2 * DEPOSIT_SAT + RESERVE_SAT + testbed.fee_output_sat + input.value_sat;
     testbed.check_gross_balance(BREACHED_CHANNEL_SAT, expected_sat);
 }
 

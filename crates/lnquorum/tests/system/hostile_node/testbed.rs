@@ -46,7 +46,7 @@ pub struct Testbed {
     pub channels: BTreeMap<Slot, ScriptedChannel>,
     /// The wallet's initial outputs.
     pub deposits: [WalletInput; 2],
-    /// The fee reserve's initial output. The ledger rejects its split until [`Self::accept_splits`].
+    /// The initial output of the fee reserve's pool.
     pub reserve: WalletInput,
     /// The total of the initial fee outputs. They are at depth once a channel is open.
     pub fee_output_sat: u64,
@@ -147,7 +147,6 @@ impl Testbed {
             value: Amount::from_sat(RESERVE_SAT),
             script_pubkey: node.cluster.get_script(Account::FeeReserve).clone(),
         };
-        runtime.block_on(ledger.set_split_rejection(true)).unwrap();
         let mut fee_outputs = build_fee_outputs(&node.cluster);
         fee_outputs.retain(|_| has_fee_outputs);
         let fee_output_sat = fee_outputs.iter().map(|output| output.value.to_sat()).sum();
@@ -178,12 +177,6 @@ impl Testbed {
         testbed.relay_reports();
         testbed.mine(1);
         testbed
-    }
-
-    pub fn accept_splits(&self) {
-        (self.runtime)
-            .block_on(self.ledger.set_split_rejection(false))
-            .unwrap();
     }
 
     /// Targets all honest voters, and relays reports until none is starting.

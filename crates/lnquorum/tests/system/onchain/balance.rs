@@ -9,7 +9,7 @@ use super::scenario::*;
 use crate::node::fixture::TIMEOUT;
 
 impl Scenario {
-    /// Mines until both accounts hold the deposits, less the second channel's capacity, plus
+    /// Mines until the accounts hold the deposits, less the second channel's capacity, plus
     /// `channel_balance_sat`, less what the ledger shows that we paid in fees and anchors.
     pub async fn check_final_balance(&self, channel_balance_sat: u64) {
         // Less than the smallest HTLC, so the fees cannot hide a lost one.
@@ -56,7 +56,7 @@ impl Scenario {
                 }
             }
             let mut balance_sat = 0;
-            for script in [&self.wallet_script, &self.reserve_script] {
+            for script in self.reserve_scripts.iter().chain([&self.wallet_script]) {
                 balance_sat += self.ledger.get_balance(script).await.unwrap().to_sat();
             }
             let expected_sat = self.reserve_deposit_sat + gross_sat + anchor_sat - fee_sat;
@@ -78,7 +78,8 @@ impl Scenario {
     /// After the deposits, every transaction that pays one of the accounts is one whose fee we pay.
     pub fn is_ours(&self, transaction: &Transaction) -> bool {
         transaction.output.iter().any(|output| {
-            [&self.wallet_script, &self.reserve_script].contains(&&output.script_pubkey)
+            output.script_pubkey == self.wallet_script
+                || self.reserve_scripts.contains(&output.script_pubkey)
         })
     }
 }

@@ -30,7 +30,11 @@ const MAX_CLOSE_VSIZE: u64 = 650;
 async fn open_channels(count: usize, reserve_sat: u64) -> (Fixture, Vec<ChannelId>, Vec<OutPoint>) {
     let fixture = Fixture::resume(
         |options| {
-            options.limits = Limits::default();
+            // All of the deposit stays in the pool.
+            options.limits = Limits {
+                fee_reserve_sat: 0,
+                ..Limits::default()
+            };
             (options.funds_fee_reserve, options.starts_watchtower) = (false, true);
         },
         async |_| {},
@@ -69,7 +73,6 @@ async fn open_channels(count: usize, reserve_sat: u64) -> (Fixture, Vec<ChannelI
         value: Amount::from_sat(reserve_sat),
         script_pubkey: get_script(&fixture, Account::FeeReserve),
     };
-    fixture.ledger.set_split_rejection(true).await.unwrap();
     fixture.ledger.fund(&[deposit]).await.unwrap();
     let behavior = Behavior {
         mining_sat_per_vb: SPIKE_SAT_PER_VB,

@@ -26,8 +26,8 @@ const CASES: [(&str, &str, &str); 6] = [
     ),
     (
         "unbounded_fee_inputs",
-        "onchain::pinning::fees::small_deposits_do_not_make_the_watchtower_pin_its_own_claim",
-        "inputs are unconfirmed",
+        "hostile_node::budget_claims::pool_claims::small_deposits_do_not_make_a_claim_too_large_to_replace",
+        "slot 1 has an HTLC",
     ),
     (
         "no_small_forward_limit",

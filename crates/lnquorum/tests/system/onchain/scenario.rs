@@ -107,7 +107,7 @@ pub struct Scenario {
     pub control: ControlClient,
     peers: Peers,
     pub wallet_script: ScriptBuf,
-    pub reserve_script: ScriptBuf,
+    pub reserve_scripts: [ScriptBuf; 3],
     pub reserve_deposit_sat: u64,
     /// The channel under test, which peer 0 funds.
     pub first: TestChannel,
@@ -128,9 +128,12 @@ impl Scenario {
         let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
         let manifest = cluster.load_coordinator(Name::Node).unwrap().manifest;
         let keys = Cluster::new(manifest).unwrap();
-        let [wallet_script, reserve_script] =
-            Account::WITHDRAWABLE.map(|account| keys.get_script(account).clone());
-        let reserve_deposit_sat = ledger.get_balance(&reserve_script).await.unwrap().to_sat();
+        let [wallet_script, reserve_scripts @ ..] =
+            Account::ALL.map(|account| keys.get_script(account).clone());
+        let mut reserve_deposit_sat = 0;
+        for script in &reserve_scripts {
+            reserve_deposit_sat += ledger.get_balance(script).await.unwrap().to_sat();
+        }
         let deposits = DEPOSITS_SAT.map(|value_sat| TxOut {
             value: Amount::from_sat(value_sat),
             script_pubkey: wallet_script.clone(),
@@ -178,7 +181,7 @@ impl Scenario {
             control,
             peers,
             wallet_script,
-            reserve_script,
+            reserve_scripts,
             reserve_deposit_sat,
             first: second,
             second,

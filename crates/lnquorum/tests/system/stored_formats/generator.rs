@@ -75,7 +75,7 @@ async fn generate_format_fixture() {
 }
 
 /// Resumes the running snapshot without its node, replaces device 2 in a rotation that retires
-/// [`RETIRED_SLOT`], and runs the watchtower until it has stored its fee budget and its fee lock.
+/// [`RETIRED_SLOT`], and runs the watchtower until it has stored its daily fees.
 async fn save_rotated_snapshot(output_directory: &Path, names: &[&str], start_height: u32) {
     let [source, target] =
         [RUNNING_DIRECTORY, ROTATED_DIRECTORY].map(|name| output_directory.join(name));
@@ -96,13 +96,6 @@ async fn save_rotated_snapshot(output_directory: &Path, names: &[&str], start_he
     rotation.run_on_all_voters("switch", COMPLETE_TEXT);
     rotation.join_coordinators().unwrap();
     (voters.iter()).for_each(|&voter| cluster.start(voter).unwrap());
-    // A watchtower that cannot store its fee lock pays from the wallet.
-    let client = connect_watchtower(&cluster).await;
-    wait_until("a quorum for fee locks", async || {
-        client.lock_fees(None, Vec::new(), None).await.ok()
-    })
-    .await;
-    client.shut_down().await;
     cluster.start(Process::Watchtower).unwrap();
     let path = (cluster.get_data_directory(Process::Watchtower)).join("fee-budget.watermark");
     wait_until("the fee budget", async || path.exists().then_some(())).await;

@@ -15,7 +15,7 @@ use lnquorum_protocol::spend::{
     ClaimCosts, HTLC_TRANSACTION_WEIGHT, TAPROOT_OUTPUT_WEIGHT, WALLET_INPUT_WEIGHT, WalletInput,
 };
 
-use crate::escalation::FeeAttempt;
+use crate::escalation::{Escalation, FeeAttempt};
 use crate::fees::{
     INCREMENTAL_FEERATE, compute_fee_sat, compute_package_feerate, compute_replacement_fee_sat,
 };
@@ -40,6 +40,8 @@ pub(crate) struct FeeSchedule {
     pub cap_height: u32,
     /// The number of steps from the estimate to the cap.
     pub step_count: u32,
+    /// The rise after an earlier version, as for any claim. It often finds the feerate sooner.
+    pub escalation: Option<Escalation>,
 }
 
 /// What the mempool has of a claim.
@@ -68,7 +70,7 @@ pub(crate) struct BudgetSpend {
     /// For an anchor spend, the change of each input; else empty.
     pub change_sat: Vec<u64>,
     pub fee_sat: u64,
-    /// The feerate of the transaction with its commitment.
+    /// The feerate that it aims at with its commitment, or the lower one that it pays.
     pub feerate: FeeRate,
     /// The highest feerate that the claim aims at.
     pub cap: FeeRate,
@@ -170,7 +172,7 @@ fn plan_claim<'a>(
             .collect(),
         change_sat: split_fee(&candidate.budgets, fee_sat),
         fee_sat,
-        feerate: compute_package_feerate(terms, 0, fee_sat),
+        feerate: compute_package_feerate(terms, 0, fee_sat).min(target),
         cap,
     })
 }
@@ -197,7 +199,9 @@ impl FeeSchedule {
         let estimate_per_kwu = self.estimate.to_sat_per_kwu().max(1) as f64;
         let ratio = cap.to_sat_per_kwu() as f64 / estimate_per_kwu;
         let progress = 1.0 - f64::from(remaining_count) / f64::from(self.step_count);
-        FeeRate::from_sat_per_kwu((estimate_per_kwu * ratio.powf(progress)) as u64)
+        let feerate = FeeRate::from_sat_per_kwu((estimate_per_kwu * ratio.powf(progress)) as u64);
+        let escalated = (self.escalation).map(|escalation| escalation.compute_feerate(cap));
+        escalated.map_or(feerate, |escalated| escalated.clamp(feerate.min(cap), cap))
     }
 }
 

@@ -60,6 +60,8 @@ struct Scenario {
     replay_percent: u32,
     /// Whether replacements follow Core 31 instead of Core 29.
     has_clusters: bool,
+    /// Whether a missed block raises the feerate. The guarantee does not depend on that.
+    has_escalation: bool,
 }
 
 #[derive(Clone, Default)]
@@ -280,13 +282,21 @@ impl<'a> Simulation<'a> {
             .collect()
     }
 
-    fn build_schedule(&self, estimate: f64, cap_height: u32) -> FeeSchedule {
+    fn build_schedule(
+        &self,
+        estimate: f64,
+        cap_height: u32,
+        pending: &PendingClaim,
+    ) -> FeeSchedule {
+        let paid = pending.paid.filter(|_| self.scenario.has_escalation);
         FeeSchedule {
             height: self.height,
             estimate: convert_feerate(estimate),
             max_feerate: convert_feerate(MAX_FEERATE),
             cap_height,
             step_count: 4,
+            escalation: paid
+                .and_then(|paid| Escalation::new(paid, self.height, Some(cap_height), true)),
         }
     }
 
@@ -348,12 +358,13 @@ impl<'a> Simulation<'a> {
                 parent_fee_sat: 0,
                 max_fee_sat: (self.scenario.balance_sat + htlc_sat) / 2,
             };
+            let pending = self.read_pending_claim(&[ANCHOR_ID]);
             let plan = plan_anchor_spend(
                 &Vec::from_iter(live.keys().map(|index| self.budgets[*index].clone())),
                 &terms,
                 compute_commitment_weight(MAX_HTLC_COUNT),
-                &self.build_schedule(estimate, deadline - 8),
-                &self.read_pending_claim(&[ANCHOR_ID]),
+                &self.build_schedule(estimate, deadline - 8, &pending),
+                &pending,
             );
             return self.execute_plan(plan, ANCHOR_ID, &terms);
         }
@@ -373,8 +384,8 @@ impl<'a> Simulation<'a> {
                 parent_fee_sat: 0,
                 max_fee_sat: htlc.amount_sat / 2,
             };
-            let schedule = self.build_schedule(estimate, htlc.deadline - 4);
             let pending = self.read_pending_claim(&inputs);
+            let schedule = self.build_schedule(estimate, htlc.deadline - 4, &pending);
             let plan = plan_htlc_transaction(&[outputs], &terms, &schedule, &pending);
             self.execute_plan(plan, claimed_id, &terms);
         }
@@ -495,6 +506,7 @@ fn generate_scenario(generator: &mut StdRng) -> Scenario {
         has_hostile_wallet: generator.random_bool(0.5),
         replay_percent: choose(generator, &[0, 30, 100]),
         has_clusters: generator.random_bool(0.5),
+        has_escalation: generator.random_bool(0.5),
     }
 }
 
@@ -514,6 +526,7 @@ fn build_quiet_scenario(htlcs: Vec<Htlc>, feerate: f64) -> Scenario {
         has_hostile_wallet: false,
         replay_percent: 0,
         has_clusters: true,
+        has_escalation: false,
     }
 }
 

@@ -34,6 +34,7 @@ fn build_schedule(estimate_sat_per_vb: u32, cap_height: u32) -> FeeSchedule {
         max_feerate: FeeRate::from_sat_per_vb_u32(500),
         cap_height,
         step_count: 4,
+        escalation: None,
     }
 }
 

@@ -182,7 +182,7 @@ async fn claims_that_cannot_confirm_leave_an_output_for_one_that_can() {
 }
 
 /// The sender deposits 125 outputs of 1,150 sat to each account, and never acknowledges the settlement.
-/// The wallet has no other output. At 250 sat/vB the fee exceeds the forward's share of the reserve.
+/// The wallet has no other output.
 #[tokio::test(flavor = "multi_thread")]
 async fn small_deposits_do_not_make_the_watchtower_pin_its_own_claim() {
     for mining_sat_per_vb in [25, 250] {

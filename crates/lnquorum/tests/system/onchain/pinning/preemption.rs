@@ -1,4 +1,4 @@
-//! An urgent claim whose only possible fee input is spent by an unconfirmed close.
+//! A forward's claim while an unconfirmed close spends the pool's only output.
 
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_testkit::ledger::{Behavior, MempoolPolicy};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use lnquorum_storage::{StorageError, Watermark, read_snapshot, write_snapshot};
 
-use crate::budget::{BudgetSnapshot, FeeBudget};
+use crate::daily_fees::{DailyFees, DailyFeesSnapshot};
 
 const FILE_NAME: &str = "fee-budget.db";
 const WATERMARK_EXTENSION: &str = "watermark";
@@ -14,45 +14,45 @@ const FORMAT_VERSION: i64 = 1;
 /// The key of the row that counts the file's commits, for comparison with the watermark.
 const COMMIT_COUNT_KEY: i64 = 0;
 
-pub(super) struct BudgetFile {
+pub(super) struct DailyFeesFile {
     path: PathBuf,
-    stored: BudgetSnapshot,
+    stored: DailyFeesSnapshot,
 }
 
-impl BudgetFile {
-    /// Restores `budget` from the file in `data_directory`, if there is one.
-    pub async fn load_budget(data_directory: &Path, budget: &FeeBudget) -> Self {
+impl DailyFeesFile {
+    /// Restores `fees` from the file in `data_directory`, if there is one.
+    pub fn load_fees(data_directory: &Path, fees: &DailyFees) -> Self {
         let path = data_directory.join(FILE_NAME);
-        let stored = read_budget(&path)
+        let stored = read_fees(&path)
             .inspect_err(
-                |error| tracing::warn!(%error, "cannot read the fee budget; starting a new one"),
+                |error| tracing::warn!(%error, "cannot read the daily fees; counting from zero"),
             )
             .ok()
             .flatten()
             .unwrap_or_default();
-        budget.restore_snapshot(stored.clone()).await;
+        fees.restore_snapshot(stored.clone());
         Self { path, stored }
     }
 
-    /// Writes `budget` if it has changed.
-    pub async fn store_budget(&mut self, budget: &FeeBudget) {
-        let (path, snapshot) = (self.path.clone(), budget.build_snapshot().await);
+    /// Writes `fees` if it has changed.
+    pub async fn store_fees(&mut self, fees: &DailyFees) {
+        let (path, snapshot) = (self.path.clone(), fees.build_snapshot());
         if snapshot == self.stored {
             return;
         }
-        let write = move || write_budget(&path, &snapshot).map(|()| snapshot);
+        let write = move || write_fees(&path, &snapshot).map(|()| snapshot);
         match tokio::task::spawn_blocking(write).await {
             Ok(Ok(snapshot)) => self.stored = snapshot,
-            Ok(Err(error)) => tracing::warn!(%error, "cannot store the fee budget"),
-            Err(error) => tracing::warn!(%error, "the write of the fee budget has not finished"),
+            Ok(Err(error)) => tracing::warn!(%error, "cannot store the daily fees"),
+            Err(error) => tracing::warn!(%error, "the write of the daily fees has not finished"),
         }
     }
 }
 
 /// An old or missing file is logged. An old one is still used, because it counts some of the fees.
-fn read_budget(path: &Path) -> Result<Option<BudgetSnapshot>, StorageError> {
+fn read_fees(path: &Path) -> Result<Option<DailyFeesSnapshot>, StorageError> {
     if let Err(error) = check_current(path) {
-        tracing::error!(%error, "the fee budget lacks recent fees");
+        tracing::error!(%error, "the file of the daily fees lacks recent ones");
         // The next write creates the watermark again.
         std::fs::remove_file(path.with_extension(WATERMARK_EXTENSION)).ok();
     }
@@ -68,7 +68,7 @@ fn read_commit_count(path: &Path) -> Result<i64, StorageError> {
     Ok(read_snapshot(path, COMMIT_COUNT_KEY)?.unwrap_or(0))
 }
 
-fn write_budget(path: &Path, snapshot: &BudgetSnapshot) -> Result<(), StorageError> {
+fn write_fees(path: &Path, snapshot: &DailyFeesSnapshot) -> Result<(), StorageError> {
     write_snapshot(path, FORMAT_VERSION, snapshot)?;
     let commit_count = read_commit_count(path)?.saturating_add(1);
     write_snapshot(path, COMMIT_COUNT_KEY, &commit_count)?;
@@ -83,23 +83,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn budget_of_the_format_4_fixture_decodes() {
+    fn file_of_the_format_4_fixture_decodes() {
         let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR"))
             .join("../../fixtures/format-4/rotated/watchtower/data");
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
         fs::copy(fixture_directory.join(FILE_NAME), &path).unwrap();
-        assert!(read_budget(&path).unwrap().unwrap() != BudgetSnapshot::default());
+        assert!(read_fees(&path).unwrap().unwrap() != DailyFeesSnapshot::default());
     }
 
     #[test]
-    fn old_empty_or_missing_budget_is_an_error_that_names_it() {
+    fn old_empty_or_missing_file_is_an_error_that_names_it() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
         check_current(&path).unwrap();
-        write_budget(&path, &BudgetSnapshot::default()).unwrap();
+        write_fees(&path, &DailyFeesSnapshot::default()).unwrap();
         let old_bytes = fs::read(&path).unwrap();
-        write_budget(&path, &BudgetSnapshot::default()).unwrap();
+        write_fees(&path, &DailyFeesSnapshot::default()).unwrap();
         check_current(&path).unwrap();
         for content in [Some(old_bytes), Some(Vec::new()), None] {
             match content {

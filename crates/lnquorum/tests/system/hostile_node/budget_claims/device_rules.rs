@@ -1,0 +1,67 @@
+//! What the devices sign with fee outputs as inputs.
+
+use bitcoin::Transaction;
+use lnquorum_protocol::Rule;
+use lnquorum_protocol::spend::{Purpose, SpendRequest, WalletInput};
+use lnquorum_setup::Name;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::script::Coordinator;
+
+use super::*;
+use crate::hostile_node::anchor_attacks::{Anchor, assert_broken_rule};
+
+#[test]
+fn only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake() {
+    let testbed = &mut start_with_outputs(&[AMOUNT_SAT; 2]);
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.open_channel(1, build_terms(AMOUNT_MSAT)).unwrap();
+    let Purpose::Claims(mut claims) = Anchor::from_close(testbed, 1).build_claim() else {
+        unreachable!("an anchor spend is a claim");
+    };
+    claims.extra_change_sat = vec![AMOUNT_SAT];
+    let inputs = (testbed.node.list_free_outputs().into_iter()).map(|output| WalletInput {
+        outpoint: output.outpoint,
+        value_sat: output.value_sat,
+    });
+    // `max_bump_feerate_per_kw` would allow about 260,000 sat.
+    let valid = SpendRequest {
+        purpose: Purpose::Claims(claims),
+        wallet_inputs: inputs.collect(),
+        fee_sat: AMOUNT_SAT / 2,
+        account: Account::FeeOutput,
+    };
+    let directory = testbed.cluster.load_coordinator(Name::Watchtower(0));
+    let mut watchtower = Coordinator::connect(&directory.unwrap()).unwrap();
+    watchtower.targets = HONEST_VOTERS.into();
+    watchtower.fetch_state(1).unwrap();
+    let sign_spend = |coordinator: &mut Coordinator, edit_request: fn(&mut SpendRequest)| {
+        let mut request = valid.clone();
+        edit_request(&mut request);
+        coordinator.sign_spend(request, &Ledger::new(), 0)
+    };
+    let result = sign_spend(&mut testbed.node, |request| {
+        if let Purpose::Claims(claims) = &mut request.purpose {
+            claims.extra_change_sat.clear();
+        }
+        request.wallet_inputs.truncate(1);
+        request.fee_sat = 100;
+    });
+    assert_broken_rule(result, Rule::ClaimFee);
+    assert_broken_rule(
+        sign_spend(&mut watchtower, |request| request.fee_sat += 1),
+        Rule::ClaimFee,
+    );
+    let result = sign_spend(&mut watchtower, |request| {
+        request.account = Account::FeeReserve
+    });
+    assert_broken_rule(result, Rule::ClaimFee);
+
+    let Transaction { output, .. } = sign_spend(&mut watchtower, |_| ()).unwrap();
+    let script = testbed.node.cluster.get_script(Account::FeeChange);
+    assert!(
+        output.iter().all(|output| output.script_pubkey == *script),
+        "the change pays another account"
+    );
+    assert_eq!((output.len(), output[0].value.to_sat()), (2, AMOUNT_SAT));
+}

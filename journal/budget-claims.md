@@ -23,6 +23,7 @@ Tests on real processes changed the design in these points:
 - **Change.** Equal parts of the fee would leave a small budget too little for its HTLC transaction. So the largest budgets pay first.
 - **A missed block raises the feerate,** also before the schedule does. Without that, a claim with an understated or missing estimate waited until its last blocks, and three older tests failed.
 - **Sweeps from the peer's commitment** need no fee input, but follow the same schedule. Otherwise a peer could avoid the guarantee by closing first.
+- **An outgoing HTLC's schedule follows the incoming expiry.** A recovery that came 14 blocks after the outgoing expiry paid 263,501 sat at an estimate of 1 sat/vB, with 480 blocks left.
 - **The read of the budgets waits for a deadline.** An idle close needs no budget, so it records nothing more on the voters.
 
 ## What became worse

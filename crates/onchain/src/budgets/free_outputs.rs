@@ -50,8 +50,13 @@ impl Scheduler {
                     .get_spend(&channel.parameters().funding_outpoint)
             });
             let commitment = spend.as_ref().map(|spend| spend.transaction.as_ref());
-            let located =
-                ChannelBudgets::locate_outputs(&budgets, commitment, cluster, &self.follower);
+            let located = ChannelBudgets::locate_outputs(
+                &budgets,
+                commitment,
+                cluster,
+                &self.follower,
+                &limits,
+            );
             for output in located.outputs.values().flatten().flatten() {
                 outpoints.remove(&output.outpoint);
             }

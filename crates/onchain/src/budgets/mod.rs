@@ -62,6 +62,9 @@ pub(super) struct ChannelBudgets {
     outputs: BTreeMap<HtlcKey, Vec<BudgetOutputs>>,
     /// Those that are the change of a confirmed anchor spend.
     change_outpoints: BTreeSet<OutPoint>,
+    /// For each HTLC, the blocks by which its forward's expiry gap exceeds `min_expiry_gap_blocks`. Its
+    /// claims may reach their caps that much later.
+    slack_blocks: BTreeMap<HtlcKey, u32>,
 }
 
 impl Pass<'_> {
@@ -96,7 +99,7 @@ impl Pass<'_> {
             return ChannelBudgets::EMPTY;
         };
         let budgets = close.list_budgets(&record.state, &scheduler.follower, limits);
-        ChannelBudgets::locate_outputs(&budgets, commitment, cluster, &scheduler.follower)
+        ChannelBudgets::locate_outputs(&budgets, commitment, cluster, &scheduler.follower, limits)
     }
 }
 
@@ -145,6 +148,7 @@ impl ChannelBudgets {
     pub const EMPTY: Self = Self {
         outputs: BTreeMap::new(),
         change_outpoints: BTreeSet::new(),
+        slack_blocks: BTreeMap::new(),
     };
 
     /// Finds the unspent outputs of `budgets`. `commitment` is the channel's confirmed close, if it has one.
@@ -153,6 +157,7 @@ impl ChannelBudgets {
         commitment: Option<&Transaction>,
         cluster: &Cluster,
         ledger: &dyn LedgerView,
+        limits: &Limits,
     ) -> Self {
         let changes = commitment.map_or_else(BTreeMap::new, |commitment| {
             list_changes(commitment, cluster, ledger)
@@ -163,6 +168,7 @@ impl ChannelBudgets {
                 || !ledger.is_balance_known() && !ledger.is_known_spent(&output.outpoint)
         };
         let mut outputs = BTreeMap::<_, Vec<_>>::new();
+        let mut slack_blocks = BTreeMap::new();
         for budget in budgets {
             let originals = budget.outputs.iter().map(|output| WalletInput {
                 outpoint: output.outpoint,
@@ -177,11 +183,14 @@ impl ChannelBudgets {
             current.retain(is_unspent);
             if let Some(key) = HtlcKey::from_budget(budget) {
                 outputs.entry(key).or_default().push(current);
+                let slack = slack_blocks.entry(key).or_insert(u32::MAX);
+                *slack = count_slack_blocks(budget, limits).min(*slack);
             }
         }
         Self {
             outputs,
             change_outpoints: changes.values().map(|change| change.outpoint).collect(),
+            slack_blocks,
         }
     }
 
@@ -199,6 +208,15 @@ impl ChannelBudgets {
             true => Account::FeeChange,
             false => Account::FeeOutput,
         }
+    }
+}
+
+fn count_slack_blocks(budget: &Budget, limits: &Limits) -> u32 {
+    match budget.purpose {
+        BudgetPurpose::Outgoing(incoming, route) => (incoming.cltv_expiry)
+            .saturating_sub(route.cltv_expiry)
+            .saturating_sub(limits.min_expiry_gap_blocks),
+        BudgetPurpose::Incoming(_) | BudgetPurpose::Retirement => 0,
     }
 }
 

@@ -59,11 +59,13 @@ impl Broadcaster<'_> {
             ),
         };
         let previous = self.find_previous_attempt(&pending, commitment.input[0].previous_output);
+        let slack_blocks = self.budgets.slack_blocks.values().min();
+        let cap_height = deadline.saturating_add(slack_blocks.copied().unwrap_or(0));
         let plan = plan_anchor_spend(
             &Vec::from_iter(self.budgets.outputs.values().flatten().cloned()),
             &terms,
             channel.compute_max_commitment_weight(),
-            &self.build_schedule(deadline, deadline, previous).await,
+            &self.build_schedule(deadline, cap_height, previous).await,
             &pending,
         );
         (self.execute_plan(plan, anchor, Some(commitment))).await
@@ -96,7 +98,8 @@ impl Broadcaster<'_> {
         };
         let terms = claims.compute_budget_terms(&self.record.state, self.limits)?;
         let previous = self.find_previous_attempt(&pending, claims.inputs[0].outpoint);
-        let schedule = self.build_htlc_schedule(deadline, previous).await;
+        let mut schedule = self.build_htlc_schedule(deadline, previous).await;
+        schedule.cap_height = (schedule.cap_height).saturating_add(self.budgets.slack_blocks[&key]);
         let plan = plan_htlc_transaction(budgets, &terms, &schedule, &pending);
         self.execute_plan(plan, claims, None).await
     }

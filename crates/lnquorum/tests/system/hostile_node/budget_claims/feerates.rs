@@ -136,20 +136,44 @@ fn claims_rise_from_an_understated_estimate_to_their_cap_in_four_blocks() {
 }
 
 /// The commitment and its anchor spend have less than 400 vB, and the HTLC transaction less than 300.
+/// Returns the fees of the anchor spend and the HTLC transaction of `slot`.
+fn sum_fees_sat(testbed: &Testbed, slot: Slot) -> u64 {
+    let reports = [
+        find_anchor_spend(testbed, slot),
+        find_claim(testbed, slot, AMOUNT_SAT),
+    ];
+    reports
+        .map(|report| report.unwrap().fee.to_sat())
+        .iter()
+        .sum()
+}
+
 #[test]
 fn claims_pay_an_accurate_estimate() {
     let testbed = &mut start_paid_forward();
     set_feerates(testbed, 10, 10);
     assert_incoming_htlc_is_claimed(testbed);
-    let reports = [
-        find_anchor_spend(testbed, 1),
-        find_claim(testbed, 1, AMOUNT_SAT),
-    ];
-    let fee_sat: u64 = reports
-        .into_iter()
-        .map(|report| report.unwrap().fee.to_sat())
-        .sum();
+    let fee_sat = sum_fees_sat(testbed, 1);
     assert!(fee_sat <= 10 * 700, "fee_sat {fee_sat}");
+}
+
+/// The forward's expiry gap has 18 more blocks than the minimum, and the estimate is 10 sat/vB.
+#[test]
+fn late_timeout_pays_its_cap_only_near_the_incoming_expiry() {
+    let variants = [
+        (OUTGOING_EXPIRY + 15, 10, 10 * 800),
+        (INCOMING_EXPIRY - 18, 200, BUDGET_SAT),
+    ];
+    check_variants(variants, |(height, mining_sat_per_vb, max_fee_sat)| {
+        let testbed = &mut start_pending_forward();
+        testbed.cluster.kill(Process::Watchtower);
+        set_feerates(testbed, mining_sat_per_vb, 10);
+        testbed.mine_to_height(height);
+        testbed.cluster.start(Process::Watchtower).unwrap();
+        assert_htlc_is_claimed(testbed, 2, height + 2);
+        let fee_sat = sum_fees_sat(testbed, 2);
+        assert!(fee_sat <= max_fee_sat, "fee_sat {fee_sat}");
+    });
 }
 
 /// The sweep pays its own fee, and has no missed block to learn the feerate from.

@@ -259,8 +259,12 @@ impl Funds {
             }
         }
         let is_urgent = |value_sat: &u64| urgent_heights.is_urgent(*value_sat, report.height);
-        let may_escalate = self.has_contest()
-            && (self.has_ledger_fault.get() || values_at_stake_sat.iter().any(is_urgent));
+        // A claim from a budget reaches its cap before its deadline, even if it has missed no block.
+        let budget_scripts = &self.scripts[Account::FeeOutput as usize..Account::ALL.len()];
+        let has_budget = (transaction.input.iter())
+            .any(|input| budget_scripts.contains(&self.get_source(input).1.script_pubkey));
+        let may_escalate = (self.has_contest() && self.has_ledger_fault.get())
+            || ((self.has_contest() || has_budget) && values_at_stake_sat.iter().any(is_urgent));
         let stake_sat: u64 = (values_at_stake_sat.into_iter())
             .filter(|value_sat| may_escalate && HTLC_VALUES_SAT.contains(value_sat))
             .sum();

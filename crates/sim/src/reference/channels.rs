@@ -43,6 +43,22 @@ impl Model {
         (self.channels.entry(key)).and_modify(|channel| channel.is_breached = true);
     }
 
+    /// Tells whether the channel's close has at least three confirmations at `height`.
+    pub fn is_closed(&self, key: ChannelKey, chain: &Chain, height: u32) -> bool {
+        (self.channels.get(&key))
+            .and_then(|channel| chain.find_spend(channel.funding_outpoint))
+            .is_some_and(|(_, close_height)| close_height + 2 <= height)
+    }
+
+    /// Records that the node's key is replaced, which voids its requests for a close.
+    pub fn void_close_requests(&mut self) {
+        for call in &mut self.calls {
+            if matches!(call.subject, Subject::Close(_)) && call.answer == Answer::Done {
+                call.answer = Answer::Unknown;
+            }
+        }
+    }
+
     /// Tells whether a call that has not failed, the peer or a deadline may close the channel.
     pub fn may_close(&self, key: ChannelKey) -> bool {
         let subject = Subject::Close(key);

@@ -48,6 +48,8 @@ pub(crate) struct Router {
     pub disturbs_calls: Cell<bool>,
     /// Whether it drops the preimages and the released tickets that it no longer needs.
     forgets_tickets: bool,
+    /// The probability that it leaves a change of a route to its next pass.
+    delay_probability: f64,
 }
 
 struct Connection {
@@ -76,6 +78,7 @@ impl Router {
             channels: RefCell::default(),
             tables: RefCell::default(),
             disturbs_calls: Cell::default(),
+            delay_probability: simulation.choose(&[0.0, 0.0, 0.7]),
             forgets_tickets: simulation.draw_bool(0.7),
         });
         router.spawn(router.clone().follow_events());

@@ -15,11 +15,14 @@ use super::calls::call;
 use super::channel::ChannelTask;
 use super::conversion::{parse_bytes, wrap_update};
 use super::{PeerId, Router};
+use crate::Property;
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 const PAYMENT_PART_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_PART_EXPIRY_BLOCKS: u32 = 18;
 const WRITE_OFF_BLOCKS: u32 = 8;
+/// The default of `small_forward_sat`.
+const MAX_WRITE_OFF_MSAT: u64 = 10_000_000;
 const REFUSED_FAILURE_DELAY: Duration = Duration::from_secs(1);
 
 /// The slot and the id of an incoming HTLC.
@@ -422,7 +425,8 @@ impl ChannelTask {
     ) -> Result<Option<Decision>, Status> {
         let router = self.router.clone();
         let is_due = htlc.cltv_expiry <= router.simulation.ledger.get_height() + WRITE_OFF_BLOCKS;
-        let change = match router.get_offer(ticket).stage {
+        let offer = router.get_offer(ticket);
+        let change = match offer.stage {
             OfferStage::Fulfilled(preimage) => {
                 let request = proto::RecordPreimageRequest {
                     slot: self.slot,
@@ -441,7 +445,9 @@ impl ChannelTask {
                     confirmed_commitment_point,
                 })
             }
-            _ if is_due => Change::WriteOffHtlc(htlc.id),
+            _ if is_due && offer.terms.amount_msat < MAX_WRITE_OFF_MSAT => {
+                Change::WriteOffHtlc(htlc.id)
+            }
             _ => return Ok(None),
         };
         let is_unrouted = self.attempt_route_change(change).await?;
@@ -451,6 +457,15 @@ impl ChannelTask {
 
     /// Returns whether `change` has taken effect. Otherwise a later pass repeats it.
     async fn attempt_route_change(&mut self, change: Change) -> Result<bool, Status> {
+        // A slow caller makes the call of an earlier gateway's event at a later one.
+        if self
+            .router
+            .simulation
+            .draw_bool(self.router.delay_probability)
+        {
+            return Ok(false);
+        }
+        let is_fail_back = matches!(change, Change::UnrouteHtlc(_) | Change::WriteOffHtlc(_));
         match call!(
             self.router,
             call_once,
@@ -464,7 +479,17 @@ impl ChannelTask {
                 Ok(true)
             }
             Err(status) if status.code() == Code::Aborted => Err(status),
-            Err(_) => Ok(false),
+            Err(status) => {
+                // The caller would drop the fail-back, and the peer would have to close.
+                (self.router.simulation).record_result(Property::Answer.require(
+                    !is_fail_back || status.code() == Code::Unavailable,
+                    format_args!(
+                        "a valid fail-back was refused for good: {}",
+                        status.message()
+                    ),
+                ));
+                Ok(false)
+            }
         }
     }
 

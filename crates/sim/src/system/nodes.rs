@@ -301,7 +301,7 @@ impl Nodes {
     pub fn connect_peer(&self, peer_index: u32) -> Option<DuplexStream> {
         // A fenced node has closed its port, so the peer tries the other address.
         let host = self.get_host(peer_index);
-        if self.is_fenced(host) && !self.is_fenced(1 - host) {
+        if self.is_fenced(host) && !self.is_fenced(1 - host) && self.router.is_none() {
             self.move_peer(peer_index, 1 - host);
         }
         let (host, connections) = self.routes.borrow()[peer_index as usize].clone();

@@ -40,6 +40,8 @@ pub(super) struct Observations {
     pub transactions: Vec<(Txid, TransactionKind)>,
     /// The channels whose peer has broadcast a commitment.
     pub abandoned_channels: BTreeSet<ChannelId>,
+    /// The channels whose `channel_reestablish` has no answer on the current connection, with their peers.
+    pub unanswered_channels: BTreeMap<ChannelId, u32>,
     /// The events that a workload has not yet given to its model.
     pub unread_events: Vec<(ChannelId, ChannelEvent)>,
 }
@@ -156,6 +158,11 @@ impl PeerDriver {
             event: ChannelEvent::MessageExchanged { sender, message },
         } = &kind
         {
+            if *sender == Side::Remote {
+                observed.unanswered_channels.remove(channel_id);
+            } else if matches!(**message, Message::ChannelReestablish(_)) {
+                observed.unanswered_channels.insert(*channel_id, peer_index);
+            }
             let sender = sender.select("the peer", "the node");
             tracing::debug!(%channel_id, "{sender} sends {}", describe_message(message));
         } else if !matches!(
@@ -172,7 +179,10 @@ impl PeerDriver {
             EventKind::OpenFailed { request_id, .. } => {
                 return observed.failed_open_ids.push(request_id);
             }
-            EventKind::Connected | EventKind::Disconnected => return,
+            EventKind::Connected => return,
+            EventKind::Disconnected => {
+                return (observed.unanswered_channels).retain(|_, index| *index != peer_index);
+            }
         };
         if simulation.plan.is_workload && !matches!(event, ChannelEvent::Snapshot(_)) {
             observed.unread_events.push((channel_id, event.clone()));

@@ -29,6 +29,7 @@ fn quick_workloads_match_the_reference_model() {
         "gateway/update_routes/Ok",
         "rotations/completed",
         "workload/checks of the history",
+        "workload/claims with a guaranteed feerate",
         "workload/endings by recovery",
         "workload/outages of the node",
     ] {

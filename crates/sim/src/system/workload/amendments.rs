@@ -73,6 +73,7 @@ impl Workload {
             simulation.count_event("workload/replacements of the node's key");
             let _guard = self.process_lock.lock().await;
             self.system.nodes.replace_identity(node_key).await?;
+            self.get_model().void_close_requests();
         }
         Ok(())
     }

@@ -1,15 +1,18 @@
 //! Lets blocks pass, with one watchtower that works, and with the peers' moves on the ledger.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
 use lnquorum_channel::Side;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, ConnectionAction};
 use tokio::time::sleep;
 
 use super::Workload;
+use super::operations::{Operation, Timing, draw_operation};
 use crate::Violation;
 use crate::reference::Direction;
 use crate::rpc::LedgerHost;
@@ -17,6 +20,8 @@ use crate::system::nodes::WATCHTOWER_COUNT;
 
 /// Longer than a request's timeout, as a real block interval is.
 pub(super) const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
+/// Fewer than the margin of any deadline.
+const LAGGING_BLOCK_COUNT: u32 = 4;
 
 /// What a peer does once its channel has closed.
 #[derive(Clone, Copy)]
@@ -33,8 +38,9 @@ pub(super) struct Outage {
 }
 
 impl Workload {
-    /// Mines up to 60 blocks. The node, a peer and one watchtower may be unavailable meanwhile.
-    pub async fn pass_blocks(&self) -> Result<(), Violation> {
+    /// Mines up to 80 blocks, perhaps amid `operations`. The node, a peer and one watchtower may be
+    /// unavailable meanwhile.
+    pub async fn pass_blocks(self: &Rc<Self>, operations: &[&Operation]) -> Result<(), Violation> {
         let (simulation, nodes) = (&self.simulation, &self.system.nodes);
         let outage = Outage {
             lacks_node: simulation.draw_bool(0.4),
@@ -55,15 +61,73 @@ impl Workload {
             1 => self.inject_bitcoind_fault(LedgerHost::Watchtower(spare_watchtower)),
             _ => {}
         }
-        for _ in 0..simulation.choose(&[0, 2, 8, 20, 40, 60]) {
+        let mut calls = operations.to_vec();
+        calls.retain(|operation| matches!(operation.timing, Timing::Traffic | Timing::Concurrent));
+        let call_probability = simulation.choose(&[0.0, 0.1, 0.3]);
+        if simulation.draw_bool(0.2) {
+            self.understate_estimate();
+        }
+        for _ in 0..simulation.choose(&[0, 2, 8, 20, 40, 60, 80]) {
+            if simulation.draw_bool(call_probability) {
+                self.start_operation(draw_operation(simulation, &calls))
+                    .await?;
+            }
             self.mine_block(&outage).await?;
             self.disturb_ledger(&outage).await?;
+            if !outage.lacks_node && simulation.draw_bool(0.02) {
+                self.pass_blocks_with_lagging_views().await?;
+            }
         }
         simulation.bitcoind_faults.lock().clear();
         nodes.restart_one_watchtower(spare_watchtower).await?;
         nodes.start_node(nodes.get_host(0)).await?;
         self.reconnect_peers();
         Ok(())
+    }
+
+    /// Mines a few blocks while the bitcoinds of some voters, or that of a new node, lag or fail.
+    /// Forwards may be refused meanwhile, but no channel may stall.
+    async fn pass_blocks_with_lagging_views(&self) -> Result<(), Violation> {
+        let (simulation, nodes) = (&self.simulation, &self.system.nodes);
+        let earlier_faults = simulation.bitcoind_faults.lock().clone();
+        simulation.count_event("workload/blocks with lagging views");
+        let has_failover = simulation.draw_bool(0.4);
+        let hosts = match has_failover {
+            true => vec![LedgerHost::Node(1 - nodes.get_host(0))],
+            false => Vec::from_iter(
+                simulation
+                    .plan
+                    .list_voters()
+                    .filter(|_| simulation.draw_bool(0.6))
+                    .map(LedgerHost::Voter),
+            ),
+        };
+        hosts
+            .into_iter()
+            .for_each(|host| self.inject_bitcoind_fault(host));
+        let outage = Outage { lacks_node: true };
+        for index in 0..LAGGING_BLOCK_COUNT {
+            if has_failover && index == LAGGING_BLOCK_COUNT / 2 {
+                self.fail_over().await?;
+            }
+            self.send_forward().await?;
+            self.mine_block(&outage).await?;
+        }
+        if !has_failover {
+            self.wait_until_idle().await?;
+        }
+        *simulation.bitcoind_faults.lock() = earlier_faults;
+        Ok(())
+    }
+
+    /// Has miners require more than the ledger estimates, until the next check.
+    fn understate_estimate(&self) {
+        let ledger = &self.simulation.ledger;
+        self.system.spike_feerate(8..=16);
+        ledger.set_behavior(Behavior {
+            estimate_sat_per_vb: Some(4),
+            ..Behavior::clone(&ledger.get_behavior())
+        });
     }
 
     /// Sometimes injects a fault that the watchtowers must survive between two blocks.

@@ -65,6 +65,7 @@ impl Workload {
     pub async fn check_quiescent_state(self: &Rc<Self>) -> Result<(), Violation> {
         self.simulation.ledger.set_behavior(Behavior {
             lacks_estimate: false,
+            estimate_sat_per_vb: None,
             transaction_index: Default::default(),
             ..Behavior::clone(&self.simulation.ledger.get_behavior())
         });
@@ -98,6 +99,27 @@ impl Workload {
                     (snapshot.htlcs.iter()).find(|htlc| !self.may_wait(htlc, &snapshots))?;
                 Some(format!("channel {id} does not settle {stuck:?}"))
             })
+        }))
+        .await
+    }
+
+    /// Returns a closed channel whose peer still waits for an answer to `channel_reestablish`.
+    fn find_unanswered_channel(&self) -> Option<String> {
+        let (model, chain) = (self.get_model(), self.read_chain());
+        let height = self.simulation.ledger.get_height();
+        let observed = self.system.peers.observed.borrow();
+        let id = (observed.unanswered_channels.keys())
+            .find(|id| model.is_closed(id.0, &chain, height))?;
+        Some(format!("channel_reestablish of {id} has no answer"))
+    }
+
+    /// Waits until each connected channel without a reason to close has acknowledged the peer's updates.
+    pub async fn wait_until_idle(&self) -> Result<(), Violation> {
+        (self.system.wait_until(async || {
+            let mut snapshots = self.take_open_snapshots().await.into_iter();
+            let (id, _) =
+                snapshots.find(|(_, snapshot)| snapshot.is_usable && !snapshot.is_idle)?;
+            Some(format!("channel {id} stalls while ledger views lag"))
         }))
         .await
     }
@@ -198,6 +220,7 @@ impl Workload {
                 None => self.find_listing_error(&snapshots).await,
                 error => error,
             }
+            .or_else(|| self.find_unanswered_channel())
         });
         (result.await).map_err(|violation| Property::Answer.build_violation(violation.detail))
     }

@@ -107,7 +107,7 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
             simulation.count_event("workload/endings with calls in flight");
             break;
         }
-        workload.pass_blocks().await?;
+        workload.pass_blocks(&operations).await?;
         workload.check_quiescent_state().await?;
     }
     workload.end_run().await
@@ -124,19 +124,23 @@ impl Workload {
         self.system.nodes.set_call_faults(true);
         let max_gap_ms = simulation.choose(&[30, 150, 600]);
         for _ in 0..simulation.draw_range(5..=25) {
-            let operation = operations::draw_operation(simulation, operations);
-            simulation.count_event(&format!("operations/{}", operation.name));
-            let task = (operation.run)(self.clone());
-            if operation.timing == Timing::Exclusive {
-                let _guard = self.process_lock.lock().await;
-                task.await?;
-            } else {
-                self.spawn_checked(&simulation.stopped, task);
-            }
+            self.start_operation(operations::draw_operation(simulation, operations))
+                .await?;
             simulation.sleep_between(0..=max_gap_ms).await;
             self.check_closes()?;
         }
         self.repair_faults().await
+    }
+
+    async fn start_operation(self: &Rc<Self>, operation: &Operation) -> Result<(), Violation> {
+        (self.simulation).count_event(&format!("operations/{}", operation.name));
+        let task = (operation.run)(self.clone());
+        if operation.timing == Timing::Exclusive {
+            let _guard = self.process_lock.lock().await;
+            return task.await;
+        }
+        self.spawn_checked(&self.simulation.stopped, task);
+        Ok(())
     }
 
     fn spawn_checked(

@@ -23,6 +23,8 @@ pub(super) enum Timing {
     Traffic,
     /// It runs beside later operations.
     Concurrent,
+    /// Like [`Self::Concurrent`], but only in a round. The first two also start while blocks pass.
+    Fault,
     /// No other operation starts, and no other task restarts a node, until it returns.
     Exclusive,
 }
@@ -57,21 +59,21 @@ define_operations! {
     misbehave_as_peer: 1, Concurrent;
     withdraw_funds: 5, Concurrent;
     deposit_funds: 1, Concurrent;
-    amend_settings: 4, Concurrent;
+    amend_settings: 4, Fault;
     rotate_roster: 2, Exclusive;
 
     restart_node: 4, Exclusive;
     fail_over: 4, Exclusive;
     restart_watchtower: 1, Exclusive;
-    disturb_voters: 5, Concurrent;
-    cut_voter_power: 1, Concurrent;
-    disturb_connection: 4, Concurrent;
-    disturb_bitcoind: 6, Concurrent;
-    reconfigure_bitcoinds: 2, Concurrent;
-    mine_block_early: 4, Concurrent;
-    reorganize_blocks: 2, Concurrent;
-    evict_transaction: 3, Concurrent;
-    change_feerate: 2, Concurrent;
+    disturb_voters: 5, Fault;
+    cut_voter_power: 1, Fault;
+    disturb_connection: 4, Fault;
+    disturb_bitcoind: 6, Fault;
+    reconfigure_bitcoinds: 2, Fault;
+    mine_block_early: 4, Fault;
+    reorganize_blocks: 2, Fault;
+    evict_transaction: 3, Fault;
+    change_feerate: 2, Fault;
 }
 
 pub(super) fn draw_operation<'a>(

@@ -1,0 +1,3 @@
+# Generated workloads in the simulation
+
+[Testing](../docs/testing.md#workloads) says what they do.

@@ -29,10 +29,14 @@ impl Service {
         let (record, ()) =
             tokio::try_join!(self.client.read_record(slot), self.client.confirm_epoch())?;
         let is_force_closing = record.close_request.is_some();
+        // A close by either side can block a pending step for good.
         let state = match is_force_closing {
-            // A close can block a pending step for good.
             true => self.require_state(slot)?,
-            false => self.lock_slot(slot).await?.state,
+            false => match self.lock_slot(slot).await {
+                Ok(locked) => locked.state,
+                Err(_) if self.is_funding_spent(slot) => self.require_state(slot)?,
+                Err(error) => return Err(error),
+            },
         };
         let channel = require_channel(&state)?;
         let outpoint = channel.parameters().funding_outpoint;
@@ -116,6 +120,12 @@ impl Service {
     async fn wait_for_outpoints(&self, outpoints: &[OutPoint]) -> bool {
         let synchronization = self.follower.wait_for_outpoints(outpoints);
         (tokio::time::timeout(LEDGER_TIMEOUT, synchronization).await).is_ok()
+    }
+
+    fn is_funding_spent(&self, slot: Slot) -> bool {
+        let outpoint = (self.client.get_state(slot))
+            .and_then(|state| Some(state.channel.as_ref()?.parameters().funding_outpoint));
+        outpoint.is_some_and(|outpoint| self.follower.get_spend(&outpoint).is_some())
     }
 
     /// Returns whether the view is current for the funding `outpoint`.

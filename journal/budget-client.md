@@ -24,7 +24,22 @@ Statements come with the votes on the requesting step. A query to all voters fol
 ## Measurements
 
 `budgets_add_no_round_and_no_step_to_a_forward` runs real voters on a virtual clock. From its hold to its offer, a forward of 30,000 or 1,000,000 sat takes the same steps as one of 5,999 sat,
-which needs no budget, and the same time within 10 ms. It makes no query and no step of the table. [Performance](../docs/performance.md) has the latencies on real processes.
+which needs no budget, and the same time within 10 ms. It makes no query and no step of the table.
+
+On real processes, three alternating runs on an otherwise idle machine with 32 AMD EPYC vCPUs gave these. Each passed its history check, and refused nothing.
+
+| Workload | Figure | `17c5a26e` | `8ceaea00`, with fee outputs |
+|---|---|---|---|
+| `slow_device` (1,000 sat, no budgets) | p99, ms | 576, 587, 602 | 138, 165, 137 |
+| | p99 of a whole forward, ms | 1,416, 1,453, 1,446 | 360, 396, 361 |
+| `backed_forwards` (30,000 sat) | p99, ms | 589, 589, 583 | 141, 144, 138 |
+| | p99 of a whole forward, ms | 1,420, 1,409, 1,396 | 371, 373, 366 |
+| | device's CPU an arrival, ms | 2.27, 2.32, 2.05 | 2.53, 2.75, 2.50 |
+| | node's CPU an arrival, ms | 2.46, 2.50, 2.24 | 2.92, 3.19, 2.93 |
+| | voter's writes an arrival, KB | 12.7, 12.9, 12.9 | 20.1, 19.7, 19.9 |
+
+So budgets cost no measurable latency, but about a fifth more CPU time and half as many writes again. The likely causes are the statements and the steps that only end budgets; they were not measured apart.
+One run of `mixed_amounts.toml`, with the default reserve, refused none of 23,444 arrivals at a p99 of 83 ms. That was before an HTLC waited for ending budgets. The gains of the single decisions above were not measured.
 
 ## Failures and wrong guesses
 

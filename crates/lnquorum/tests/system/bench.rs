@@ -13,6 +13,8 @@ const TWO_OF_THREE: &str = "seed = 7\nthreshold = 2\ndevice_count = 3\n";
 const THREE_OF_FIVE: &str = "seed = 7\nthreshold = 3\ndevice_count = 5\n";
 const TRAFFIC: &str = "traffic.updates_per_s = 40\ntraffic.zipf_exponent = 1.0\n\
     traffic.pending_htlcs = 3\ntraffic.failed_forward_fraction = 0.2\n";
+/// Forwards that need budgets.
+const BUDGETED: &str = "traffic.htlc_sat = 30000\n";
 
 fn run_bench(settings: &str, arguments: &[&str]) -> (Output, TempDir) {
     let directory = tempfile::tempdir().unwrap();
@@ -61,7 +63,7 @@ fn slow_and_crashed_voters_refuse_nothing() {
     let faults = "devices = [{ index = 1, round_trip_ms = 4, jitter_ms = 2, fsync_ms = 1 }]\n\
         faults = [{ at_s = 0.5, kind = 'slow', devices = [0], delay_ms = 300 },\
         { at_s = 1, duration_s = 1, kind = 'crash', devices = [2] }]";
-    let report = run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
+    let report = run_passing_bench(&format!("{THREE_OF_FIVE}{BUDGETED}{faults}"), &[]);
     assert_eq!(report["refused_count"], 0);
     assert!(report["reconnect_ms"].is_null() && report["penalty_ms"].is_null());
 }
@@ -72,7 +74,10 @@ fn lost_quorum_and_reconnections_fail_no_channel() {
         { at_s = 1, duration_s = 0.3, kind = 'pause', devices = [1] },\
         { at_s = 1.5, duration_s = 0.2, kind = 'node_restart' },\
         { at_s = 2.6, kind = 'reconnect_all' }]";
-    let report = run_passing_bench(&format!("{TWO_OF_THREE}{faults}"), &["--witnesses", "0"]);
+    let report = run_passing_bench(
+        &format!("{TWO_OF_THREE}{BUDGETED}{faults}"),
+        &["--witnesses", "0"],
+    );
     assert!(report["reconnect_ms"].is_number());
 }
 
@@ -80,7 +85,7 @@ fn lost_quorum_and_reconnections_fail_no_channel() {
 fn wiped_and_rolled_back_voters_lose_no_update() {
     let faults = "faults = [{ at_s = 0.5, duration_s = 0.5, kind = 'wipe', devices = [0] },\
         { at_s = 2, kind = 'rollback', witnesses = [1] }]";
-    run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
+    run_passing_bench(&format!("{THREE_OF_FIVE}{BUDGETED}{faults}"), &[]);
 }
 
 #[test]
@@ -96,7 +101,7 @@ fn lying_voters_block_no_update_close_or_penalty() {
              {{ at_s = 2, kind = 'force_close', channel_count = 3 }},\
              {{ at_s = 2.5, kind = 'peer_breach', channel_count = 5 }}]"
         );
-        let report = run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
+        let report = run_passing_bench(&format!("{THREE_OF_FIVE}{BUDGETED}{faults}"), &[]);
         assert!(report["force_close_ms"].is_number() && report["penalty_ms"].is_number());
     }
 }

@@ -1,0 +1,53 @@
+"""A part that has passed RequestAllowance must have a budget after a restart, without a further call.
+
+With --upgrade the cluster starts under LNQUORUM_OLD_BIN, a release without fee outputs.
+--control: the cluster does not restart.
+"""
+
+import os
+import sys
+
+from gateway_channel import GatewayChannel
+from node_harness import poll_until
+from onchain_harness import WATCHTOWER_NAMES, run_check
+from peer import NODE, PEER, build_addition, build_fulfillment
+
+BINARY = os.path.join(os.environ["LNQUORUM_BIN"], "lnquorum")
+VOTER_NAMES = [f"device{index}" for index in range(5)] + ["witness0", "witness1"]
+# The smallest default output that suffices for half of the part.
+BUDGET_SAT = 256_000
+
+
+def check_budget(cluster, is_control):
+    cluster.call_ledger("simsetsplitrejection", False)
+    cluster.start_gateway()
+    channel = GatewayChannel(cluster)
+    channel.commit_updates(PEER, build_addition(300_000_000, cluster.get_height() + 200))
+    channel.call_slot("RequestAllowance", htlc_id=0)
+    if not is_control:
+        cluster.stop_last_process()
+        for name in [*WATCHTOWER_NAMES, *VOTER_NAMES]:
+            cluster.kill_participant(name)
+        cluster.binary = BINARY
+        for name in [*VOTER_NAMES, *WATCHTOWER_NAMES]:
+            cluster.start_participant(name)
+        cluster.start_gateway()
+
+    def get_bound_sat():
+        reserve = cluster.get_status()["fee_reserve"] or {}
+        return reserve.get("fee_output_sat", 0) - reserve.get("free_sat", 0)
+
+    for _ in range(12):
+        if poll_until(get_bound_sat, 2):
+            break
+        cluster.call_ledger("simmine", 1)
+    bound_sat = get_bound_sat()
+    channel.commit_updates(NODE, build_fulfillment(0))
+    poll_until(lambda: not get_bound_sat(), 10)
+    got = [bound_sat, get_bound_sat()]
+    return got == [BUDGET_SAT, 0], f"{BUDGET_SAT} sat bound, and 0 after the fulfillment", got
+
+
+if "--upgrade" in sys.argv:
+    os.environ["LNQUORUM_BIN"] = os.environ["LNQUORUM_OLD_BIN"]
+run_check(check_budget)

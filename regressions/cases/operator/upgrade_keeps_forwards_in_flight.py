@@ -5,12 +5,10 @@ The wallet is empty. The node stops for good once each forward has its budgets, 
 started. The next peer then claims the forwards on the ledger, at a feerate that is 50 times the earlier one.
 """
 
-import os
 import sys
 
 from deployment import VOTERS, Peers, log, run_check, wait_until
 
-os.environ["LNQUORUM_FEE_OUTPUTS"] = "1"
 IS_UPGRADE = "--upgrade" in sys.argv
 FORWARDS_SAT = [400_000, 900_000]
 PUSH_SAT = 2_000_000

@@ -4,11 +4,9 @@ The history must account for each maintenance transaction.
 """
 
 import json
-import os
 
 from deployment import DESTINATION, Peers, log, run_check, wait_until
 
-os.environ["LNQUORUM_FEE_OUTPUTS"] = "1"
 DEPOSIT_SAT = 11_000_000
 MAX_FEE_SAT = 60_000
 

@@ -76,13 +76,6 @@ impl ValidationContext<'_> {
             pool_sat: balances_sat[0],
             ..FeeReserveUsage::default()
         };
-        if !limits.uses_fee_outputs {
-            let total_sat = self.get_allowance_table().allowances.get_total_msat() / 1000;
-            usage.fee_output_sat = self.get_allowance_limit_msat() / 1000;
-            usage.free_sat = usage.fee_output_sat.saturating_sub(total_sat);
-            usage.max_forward_sat = usage.free_sat;
-            return Some(usage);
-        }
         let (mut used_outpoints, mut open_channels) = (BTreeSet::new(), Vec::new());
         for state in states {
             // The client ends an obsolete budget as soon as it needs the outputs.

@@ -30,7 +30,7 @@ use lnquorum_protocol::{Limits, VoterIndex};
 pub use local_cluster::LocalCluster;
 pub use pass_observer::PassObserver;
 pub use port::ReservedPort;
-pub use reserve::{build_fee_outputs, build_reserve_outputs, count_reserve_blocks};
+pub use reserve::{build_fee_outputs, build_reserve_outputs};
 pub use rotation::LocalRotation;
 pub use standby::Standby;
 

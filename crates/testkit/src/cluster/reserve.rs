@@ -11,8 +11,7 @@ const POOL_OUTPUT_COUNT: u64 = 8;
 
 /// Returns the fee outputs of the default plan for `cluster`. Anyone may pay them.
 pub fn build_fee_outputs(cluster: &Cluster) -> Vec<TxOut> {
-    let limits = &cluster.manifest().settings.limits;
-    let total_sat = limits.fee_reserve_sat * u64::from(limits.uses_fee_outputs);
+    let total_sat = cluster.manifest().settings.limits.fee_reserve_sat;
     let plan = FeeOutputPlan::default().scale_to_total(total_sat, &[]);
     let build_output = |value_sat| TxOut {
         value: Amount::from_sat(value_sat),
@@ -41,16 +40,6 @@ pub fn build_reserve_outputs(cluster: &Cluster) -> Vec<TxOut> {
     [vec![pool_output; pool_count as usize], fee_outputs].concat()
 }
 
-/// Returns the number of blocks after which a deposit to the reserve of `cluster` backs HTLCs.
-pub fn count_reserve_blocks(cluster: &Cluster) -> u32 {
-    let limits = &cluster.manifest().settings.limits;
-    if limits.uses_fee_outputs {
-        limits.confirmation_depth
-    } else {
-        1
-    }
-}
-
 impl super::LocalCluster {
     /// Fills the fee reserve on a ledger that has just started, and mines it to depth.
     pub(super) fn fund_fee_reserve(&self) -> std::io::Result<()> {
@@ -61,7 +50,7 @@ impl super::LocalCluster {
             if !outputs.is_empty() {
                 let ledger = LedgerClient::new(&self.get_ledger_config())?;
                 ledger.fund(&outputs).await?;
-                ledger.mine(count_reserve_blocks(&cluster)).await?;
+                ledger.mine(self.options.limits.confirmation_depth).await?;
             }
             Ok(())
         };

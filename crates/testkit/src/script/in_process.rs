@@ -290,7 +290,7 @@ impl InProcessCluster {
             ledger
                 .fund(&reserve_outputs)
                 .expect("the faucet of a new ledger has the funds");
-            ledger.mine(crate::cluster::count_reserve_blocks(&keys.cluster));
+            ledger.mine(keys.cluster.manifest().settings.limits.confirmation_depth);
         }
         let hosts = (0..keys.identities.len() as u8)
             .map(|voter| Mutex::new(VoterHost::new(&keys, voter, Arc::new(ledger.clone()), 0)));

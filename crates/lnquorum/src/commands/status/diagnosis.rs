@@ -389,20 +389,11 @@ impl StatusReport {
             );
             (cause, HtlcRefusal::FeeReserve.get_remedy())
         };
-        let can_forward = if limits.limits.uses_fee_outputs {
-            Limited
-        } else {
-            No
-        };
         Some(Problem {
             code: HtlcRefusal::FeeReserve.name(),
             reason: format!("{cause}, so HTLCs from {MIN_BUDGETED_SAT} sat up are refused"),
             remedy,
-            verdicts: [
-                can_forward,
-                if balance_sat == 0 { Limited } else { Yes },
-                Yes,
-            ],
+            verdicts: [Limited, if balance_sat == 0 { Limited } else { Yes }, Yes],
         })
     }
 

@@ -51,10 +51,7 @@ fn build_report() -> StatusReport {
         limits: Some(CurrentLimits {
             settings_version: 0,
             suspended: false,
-            limits: Limits {
-                uses_fee_outputs: true,
-                ..Limits::default()
-            },
+            limits: Limits::default(),
         }),
         fee_reserve: Some(FeeReserveUsage {
             balance_sat: 11_000_000,

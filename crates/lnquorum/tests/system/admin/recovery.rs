@@ -263,7 +263,7 @@ impl RecoveryTest {
             [wallet_script, &destination].contains(&script)
                 || self.scenario.reserve_scripts.contains(script)
         };
-        let (rpc, mut fee_sat) = (ledger.get_rpc(), 0);
+        let (rpc, mut fee_sat, mut fee_output_payout_sat) = (ledger.get_rpc(), 0, 0);
         for height in base_height - 5..=self.scenario.mine(0).await {
             let block = rpc
                 .get_block(rpc.get_block_hash(height).await.unwrap())
@@ -275,18 +275,23 @@ impl RecoveryTest {
                     .iter()
                     .any(|output| is_ours(&output.script_pubkey))
             }) {
-                fee_sat += ledger
-                    .get_transaction(transaction.compute_txid())
-                    .await
-                    .unwrap()
-                    .unwrap()
-                    .fee
-                    .to_sat();
+                let read_report = async |txid| ledger.get_transaction(txid).await.unwrap().unwrap();
+                let paid_sat = read_report(transaction.compute_txid()).await.fee.to_sat();
+                let spent = transaction.input[0].previous_output;
+                let parent = read_report(spent.txid).await.transaction;
+                fee_sat += paid_sat;
+                // A payout spends only one account, so this one has no HTLC's value.
+                if transaction.output[0].script_pubkey == destination
+                    && parent.output[spent.vout as usize].script_pubkey
+                        == self.scenario.reserve_scripts[1]
+                {
+                    fee_output_payout_sat += paid_sat;
+                }
             }
         }
         // Less than the smallest HTLC, so the fees cannot hide a lost one.
         assert!(
-            fee_sat < INCOMING_PAID.outgoing_sat,
+            fee_sat - fee_output_payout_sat < INCOMING_PAID.outgoing_sat,
             "fees of {fee_sat} sat"
         );
         let commitment_cost_sat = FUNDING_SAT - sum_claimable_sat(second_closing);

@@ -5,7 +5,7 @@ use lnquorum_node::control::{AccountKind, EntryKind};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Limits};
 use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_testkit::cluster::{ClusterOptions, Process};
+use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
@@ -23,10 +23,8 @@ struct Wallet {
 
 impl Wallet {
     async fn start() -> Self {
-        let configure_cluster = |options: &mut ClusterOptions| {
-            (options.funds_fee_reserve, options.limits.uses_fee_outputs) = (false, true)
-        };
-        let fixture = Fixture::start_with(configure_cluster, |_| {}).await;
+        let fixture =
+            Fixture::start_with(|options| options.funds_fee_reserve = false, |_| {}).await;
         let directory = CoordinatorDirectory::load(fixture.cluster.directory()).unwrap();
         let cluster = Cluster::new(directory.manifest).unwrap();
         Self { fixture, cluster }

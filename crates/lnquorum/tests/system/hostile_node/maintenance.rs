@@ -21,7 +21,7 @@ use crate::command::wait_until;
 /// Starts a cluster with a pool of [`RESERVE_SAT`] and no running watchtower.
 fn start_testbed(has_fee_outputs: bool) -> Testbed {
     let mut testbed = Testbed::start_with(|options| {
-        (options.limits.uses_fee_outputs, options.starts_watchtower) = (true, false);
+        options.starts_watchtower = false;
         options.funds_fee_reserve = has_fee_outputs;
     });
     testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();

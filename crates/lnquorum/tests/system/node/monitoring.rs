@@ -4,9 +4,7 @@ use std::process::{Command, Stdio};
 
 use lnquorum_protocol::{Act, Cluster};
 use lnquorum_setup::{CoordinatorDirectory, Name, approve_locally};
-use lnquorum_testkit::cluster::{
-    LocalCluster, Process, ReservedPort, build_reserve_outputs, count_reserve_blocks,
-};
+use lnquorum_testkit::cluster::{LocalCluster, Process, ReservedPort, build_reserve_outputs};
 use lnquorum_testkit::peers::{HtlcChange, Resolution};
 use serde_json::{Value, json};
 
@@ -71,7 +69,7 @@ impl Monitored {
         fixture.ledger.fund(&outputs).await.unwrap();
         let height = fixture
             .ledger
-            .mine(count_reserve_blocks(&cluster))
+            .mine(cluster.manifest().settings.limits.confirmation_depth)
             .await
             .unwrap();
         let balance_sat: u64 = outputs.iter().map(|output| output.value.to_sat()).sum();
@@ -106,11 +104,7 @@ async fn wait_for_status(fixture: &Fixture, is_expected: impl Fn(&Value) -> bool
 async fn wait_for_first_line(fixture: &Fixture, expected: &str) {
     wait_until(expected, async || {
         let output = fixture.run_command("status").await.unwrap();
-        output
-            .split_inclusive('\n')
-            .next()?
-            .contains(expected)
-            .then_some(())
+        output.starts_with(expected).then_some(())
     })
     .await;
 }
@@ -133,7 +127,7 @@ async fn empty_fee_reserve_shows_in_the_status_the_log_and_the_metrics() {
         node,
         watchtower,
     } = &monitored;
-    let expected = "can only PARTLY close and can punish: the fee reserve is empty, so HTLCs from 6000 sat up are refused; deposit";
+    let expected = "The cluster can only PARTLY forward, can only PARTLY close and can punish: the fee reserve is empty, so HTLCs from 6000 sat up are refused; deposit";
     wait_for_first_line(fixture, expected).await;
     for _ in 0..3 {
         assert_eq!(

@@ -14,7 +14,7 @@ use lnquorum_node::control::{AccountKind, EntryKind, HistoryEntry};
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Cluster, Limits, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
+    Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
     ShareAssignment, Sharing, StoredRecord,
 };
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, Name, VoterDirectory};
@@ -373,16 +373,11 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
     for &payment_id in &payment_ids {
         assert_fulfilled(&fixture, payment_id).await;
     }
-    if Limits::default().uses_fee_outputs {
-        assert_eq!(
-            fixture.wait_for_outcome(unrouted_id).await,
-            HtlcChange::Failed
-        );
-        wait_for_budgets(&fixture).await;
-    } else {
-        assert_fulfilled(&fixture, unrouted_id).await;
-        payment_ids.push(unrouted_id);
-    }
+    assert_eq!(
+        fixture.wait_for_outcome(unrouted_id).await,
+        HtlcChange::Failed
+    );
+    wait_for_budgets(&fixture).await;
     // The peers check each secret against its point, so these cover the stored share points.
     for _ in 0..3 {
         payment_ids.push(fixture.send_forward(Resolution::Fulfill).await);

@@ -7,6 +7,7 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{Behavior, Ledger, MempoolPolicy};
 use lnquorum_testkit::script::ChannelOptions;
 
+use super::budget_claims::record_preimage;
 use super::mempool::build_keyless_output;
 use super::reserve_attacks::lock_wallet_in_channel;
 use super::testbed::*;
@@ -40,17 +41,14 @@ fn sign_transfer(testbed: &mut Testbed, approval: &Approval, fee_sat: u64) -> Tr
     testbed.node.sign_spend(request, &Ledger::new(), 0).unwrap()
 }
 
-/// Pays a forward between channels with `terms`, and empties the wallet. At the height of the close,
-/// it broadcasts and returns a withdrawal with `fee_sat` from the reserve's only output.
+/// Receives a payment without a budget on a channel with `terms`, and empties the wallet. At the height of
+/// the close, it broadcasts and returns a withdrawal with `fee_sat` from the pool's only output.
 fn start_with_withdrawal(terms: ChannelOptions, fee_sat: u64) -> (Testbed, Transaction) {
     let mut testbed = Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
-    for slot in [1, 2] {
-        testbed.open_channel(slot, terms).unwrap();
-    }
+    testbed.open_channel(1, terms).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    testbed.forward_htlc(build_route(2)).unwrap();
-    testbed.fulfill_forward().unwrap();
+    record_preimage(&mut testbed, 1, 0);
     lock_wallet_in_channel(&mut testbed).unwrap();
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
     let approval = approve_withdrawal(&testbed, 2 * fee_sat);
@@ -59,9 +57,9 @@ fn start_with_withdrawal(terms: ChannelOptions, fee_sat: u64) -> (Testbed, Trans
     (testbed, transaction)
 }
 
-/// Requires that the watchtower claims the forward by its expiry. Returns whether `withdrawal` has
+/// Requires that the watchtower claims the payment by its expiry. Returns whether `withdrawal` has
 /// kept its input.
-fn claim_forward(testbed: &mut Testbed, withdrawal: &Transaction) -> bool {
+fn claim_payment(testbed: &mut Testbed, withdrawal: &Transaction) -> bool {
     testbed.cluster.start(Process::Watchtower).unwrap();
     let is_claimed = (testbed.mine(0)..INCOMING_EXPIRY).any(|_| {
         testbed.wait_for_watchtower_pass();
@@ -70,7 +68,7 @@ fn claim_forward(testbed: &mut Testbed, withdrawal: &Transaction) -> bool {
             .and_then(|closing| testbed.get_spend(find_output(&closing, AMOUNT_SAT)))
             .is_some_and(|claim| claim.height.is_some())
     });
-    assert!(is_claimed, "the forward is not claimed at its expiry");
+    assert!(is_claimed, "the payment is not claimed at its expiry");
     testbed.get_spend(testbed.reserve.outpoint).unwrap().txid == withdrawal.compute_txid()
 }
 
@@ -79,7 +77,7 @@ fn urgent_claim_waits_for_a_withdrawal_that_pays_the_estimate() {
     let (mut testbed, withdrawal) =
         start_with_withdrawal(ChannelOptions::default().with_zero_fee(), 20_000);
     testbed.set_feerate(100);
-    assert!(claim_forward(&mut testbed, &withdrawal));
+    assert!(claim_payment(&mut testbed, &withdrawal));
 }
 
 #[test]
@@ -95,7 +93,7 @@ fn urgent_claim_replaces_a_slow_withdrawal_at_an_estimate_above_its_cap() {
         .runtime
         .block_on(testbed.ledger.set_behavior(&behavior)))
     .unwrap();
-    assert!(!claim_forward(&mut testbed, &withdrawal));
+    assert!(!claim_payment(&mut testbed, &withdrawal));
 }
 
 /// Core 29 refuses the replacement, whose commitment is a new unconfirmed parent.
@@ -107,7 +105,7 @@ fn keyed_anchor_spend_pays_for_a_withdrawal_that_it_cannot_replace() {
         .block_on(testbed.ledger.set_policy(MempoolPolicy::Core29)))
     .unwrap();
     testbed.set_feerate(100);
-    assert!(claim_forward(&mut testbed, &withdrawal));
+    assert!(claim_payment(&mut testbed, &withdrawal));
 }
 
 /// No fee within the cap would pay for the recipient's child of 99 kvB at 5 sat/vB, and
@@ -125,7 +123,7 @@ fn zero_fee_claim_frees_an_input_that_the_recipient_of_a_withdrawal_pins() {
     );
     testbed.set_feerate(100);
     testbed.mine_to_height(INCOMING_EXPIRY - 4);
-    assert!(!claim_forward(&mut testbed, &withdrawal));
+    assert!(!claim_payment(&mut testbed, &withdrawal));
 }
 
 #[test]

@@ -25,12 +25,9 @@ def start_maintenance(cluster):
 
 def start_sweep(cluster, outputs, sat_per_vb, limits=None):
     """Funds the wallet with `outputs`, pairs of a value in sat and a count, and waits for the first payout."""
-    fund_address = cluster.fund_address
-    cluster.fund_address = lambda *_: None
-    cluster.set_up(slot_pool_size=4, limits=limits)
-    cluster.fund_address = fund_address
+    cluster.set_up(slot_pool_size=4, limits=limits, is_funded=False)
     for value_sat, output_count in outputs:
-        fund_address(cluster.wallet_address, value_sat, output_count)
+        cluster.fund_address(cluster.wallet_address, value_sat, output_count)
     for index in DEVICE_INDEXES:
         cluster.start_voter(f"device{index}")
     set_feerates(cluster, sat_per_vb)

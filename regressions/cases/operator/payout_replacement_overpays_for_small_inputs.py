@@ -15,12 +15,10 @@ def set_feerate(cluster, sat_per_vb):
 
 
 def check_payout(cluster, is_control):
-    fund_address = cluster.fund_address
-    cluster.fund_address = lambda *_: None
-    cluster.set_up(slot_pool_size=4)
-    fund_address(cluster.wallet_address, 20_000_000, 1)
+    cluster.set_up(slot_pool_size=4, is_funded=False)
+    cluster.fund_address(cluster.wallet_address, 20_000_000, 1)
     if not is_control:
-        fund_address(cluster.wallet_address, 6_000, 200)
+        cluster.fund_address(cluster.wallet_address, 6_000, 200)
     for index in DEVICE_INDEXES:
         cluster.start_voter(f"device{index}")
     set_feerate(cluster, 100)

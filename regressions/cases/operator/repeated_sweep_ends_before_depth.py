@@ -22,7 +22,9 @@ def check_payout_depth(cluster, is_control):
     approve_plan(cluster, (0, 1, 2))
     command = "recover sweep --dir rescue --plan plan.proposal --slot-count 100"
     cluster.start_process("sweep", command)
-    require_true(wait_until(lambda: len(list_payout_txids()) == 2), "no payout of both accounts")
+    require_true(
+        wait_until(lambda: len(list_payout_txids()) == 3), "no payout of the wallet, the pool and the fee outputs"
+    )
     cluster.mine_blocks(1)
     if not is_control:
         cluster.stop_process("sweep")

@@ -18,11 +18,9 @@ def set_feerate(cluster, sat_per_vb):
 
 
 def check_payout(cluster, is_control):
-    fund_address = cluster.fund_address
-    cluster.fund_address = lambda *_: None
-    cluster.set_up(slot_pool_size=4)
-    fund_address(cluster.wallet_address, 20_000_000, 1)
-    fund_address(cluster.wallet_address, 14_000, 20)
+    cluster.set_up(slot_pool_size=4, is_funded=False)
+    cluster.fund_address(cluster.wallet_address, 20_000_000, 1)
+    cluster.fund_address(cluster.wallet_address, 14_000, 20)
     for index in DEVICE_INDEXES:
         cluster.start_voter(f"device{index}")
     set_feerate(cluster, 100)

@@ -73,7 +73,7 @@ fn start_paid_forward() -> Testbed {
 }
 
 /// Gives the voters the preimage of `payment_id` for HTLC 0 of `slot`.
-fn record_preimage(testbed: &mut Testbed, slot: Slot, payment_id: u64) {
+pub fn record_preimage(testbed: &mut Testbed, slot: Slot, payment_id: u64) {
     testbed.send_to_voters(&Request::RecordPreimages {
         slot,
         sequence: testbed.node.get_state(slot).unwrap().sequence,

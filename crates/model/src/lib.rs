@@ -2,7 +2,7 @@
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
 //! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
 //! [`forwards`] has two channels and the ledger, [`receipts`] a received payment, and [`rotation`] two rosters.
-//! [`reserve`], [`reserve_outputs`] and [`fee_locks`] have the fee reserve.
+//! [`budgets`] has the fee outputs.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
 //! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
@@ -10,12 +10,10 @@
 //! `journal/quorum-rule.md` lists the abstractions, why each is sound, and the results.
 
 pub mod ballots;
+pub mod budgets;
 pub mod decisions;
-pub mod fee_locks;
 pub mod forwards;
 pub mod receipts;
-pub mod reserve;
-pub mod reserve_outputs;
 pub mod rotation;
 pub mod rotation_votes;
 pub mod timeouts;

@@ -13,7 +13,6 @@
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
 
-mod active_tables;
 mod approval;
 mod ballot;
 mod budget;
@@ -21,9 +20,7 @@ mod close;
 mod cluster;
 mod decision;
 mod epoch;
-mod fee_lock;
 pub mod fee_outputs;
-mod fee_reserve;
 pub mod history;
 mod invalid_request;
 pub mod ledger;
@@ -55,7 +52,6 @@ mod validation_context;
 mod voter;
 mod watchtower_pass;
 
-pub use active_tables::*;
 pub use approval::*;
 pub use ballot::*;
 pub use budget::*;
@@ -63,10 +59,12 @@ pub use close::*;
 pub use cluster::*;
 pub use decision::*;
 pub use epoch::{Epoch, SignedEpoch};
-pub use fee_lock::*;
-pub use fee_reserve::*;
 pub use invalid_request::InvalidRequest;
+pub use legacy::allowance::Allowance;
+pub use legacy::fee_lock::{FeeLock, LockedFee, SignedFeeLock};
 pub use legacy::receipt::{LegacyReceipt, LegacyReceiptHeader, LegacyReceiptStage};
+pub use legacy::share_assignment::ShareAssignment;
+pub use legacy::table_backing::TableBacking;
 pub use manifest::*;
 pub use message::*;
 pub use offer::*;

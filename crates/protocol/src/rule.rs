@@ -88,7 +88,7 @@ define_rules! {
     Withdrawal = "withdrawal",
     /// An administrative act has K unexpired console approvals.
     ConsoleApproval = "console_approval",
-    /// Sign check: the fee reserve backs the allowances, and the node cannot spend it.
+    /// A forward has its budgets or fits `max_unbudgeted_sat`, and the node cannot spend the fee reserve.
     FeeReserve = "fee_reserve",
     /// Sign check: the fees that the channels funded in one day can cost fit the daily fee limit.
     DailyFeeLimit = "daily_fee_limit",

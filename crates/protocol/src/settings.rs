@@ -165,8 +165,7 @@ pub struct Limits {
     pub max_claim_fee_percent: u8,
     /// Highest feerate of a transaction whose fee the wallet pays, and of an uncontested sweep.
     pub max_bump_feerate_per_kw: u32,
-    /// The most of the fee reserve's balance that backs HTLCs. Forwards and received payments of that
-    /// total can be in flight, so with 0 none that has an output can.
+    /// The total of the fee outputs that the watchtowers maintain.
     pub fee_reserve_sat: u64,
     /// The most that the channels which we fund in 24 hours can cost in fees, up to their close.
     pub daily_fee_limit_sat: u64,
@@ -180,10 +179,6 @@ pub struct Limits {
     pub allow_anchor_channels: bool,
     /// The total of the untrimmed forwards and received payments in flight that are too small for a budget.
     pub max_unbudgeted_sat: u64,
-    /// Whether budgets back and pay for HTLCs, so that the allowance table keeps only the daily charges.
-    /// It is off until every part of that design works; see `journal/fee-outputs.md`.
-    #[serde(skip_serializing)]
-    pub uses_fee_outputs: bool,
 }
 
 /// Precedes the version of an encoding of [`Limits`]. No valid limits in encodings 1 to 3 start so.
@@ -259,8 +254,7 @@ define_limits_encoding!(
     small_forward_sat,
     daily_write_off_limit_sat,
     allow_anchor_channels;
-    max_unbudgeted_sat,
-    uses_fee_outputs
+    max_unbudgeted_sat
 );
 
 impl BorshDeserialize for Limits {
@@ -385,7 +379,6 @@ impl Default for Limits {
             daily_write_off_limit_sat: 250_000,
             allow_anchor_channels: false,
             max_unbudgeted_sat: 500_000,
-            uses_fee_outputs: true,
         }
     }
 }

@@ -11,10 +11,10 @@ use lnquorum_channel::Side;
 
 use crate::legacy::dust::check_dust_of_format;
 use crate::spend::{Purpose, SpendRequest};
-use crate::transition::{check_fee_exposure, require_evidence};
+use crate::transition::check_fee_exposure;
 use crate::{
     Backing, Channel, Limits, LiveHtlc, Missing, OpeningParameters, Refusal, Rule, Settings,
-    ShareAssignment, SlotState, ValidationContext, Violation,
+    SlotState, ValidationContext, Violation,
 };
 
 /// Checks the peer's newest commitment in `state`. `get_settings` returns any version.
@@ -48,13 +48,7 @@ pub(crate) fn check_settings_versions(
         Ok::<_, Refusal>(())
     };
     let check_offer = |live: &LiveHtlc| match live.get_backing() {
-        Some((ticket, Backing::Forward(source))) => {
-            let assignment = ShareAssignment {
-                source,
-                slot: state.slot,
-                ticket,
-            };
-            check_table_version(&assignment, validation_context, &get_settings)?;
+        Some((_, Backing::Forward(source))) => {
             check_version(state.settings_version)?;
             let incoming_state = validation_context.get_state(source.slot)?;
             check_version(incoming_state.settings_version)?;
@@ -90,29 +84,6 @@ pub(crate) fn check_settings_versions(
     };
     (channel.htlcs.iter().filter(|live| live.is_newly_offered()))
         .try_for_each(|live| check_offer(live).map_err(|refusal| refusal.attribute_to_htlc(live)))
-}
-
-/// Requires that the table has not moved away and back since it confirmed `assignment`, if it has.
-fn check_table_version(
-    assignment: &ShareAssignment,
-    validation_context: &ValidationContext,
-    get_settings: impl Fn(u32) -> Result<Arc<Settings>, Missing>,
-) -> Result<(), Refusal> {
-    let (table, current) = (
-        validation_context.get_allowance_table(),
-        validation_context.settings,
-    );
-    let confirmed_version = table
-        .get_confirmed_version()
-        .filter(|_| table.backs_assignment(assignment));
-    let slot = current.limits.allowance_slot;
-    (confirmed_version.unwrap_or(current.version)..current.version).try_for_each(|version| {
-        require_evidence(
-            Rule::FeeReserve,
-            get_settings(version)?.limits.allowance_slot == slot,
-            slot,
-        )
-    })
 }
 
 /// Checks the channels that `request` funds. A colluding peer asks for no signature on its commitment 0.

@@ -107,7 +107,6 @@ impl Cluster {
             request,
             amendments,
             slots,
-            fee_locks,
             ..
         } = &report.statement;
         let are_consecutive = (u64::from(version) + 1..).zip(amendments).all(|(expected, approval)| {
@@ -115,7 +114,6 @@ impl Cluster {
         });
         if *request != ReportRequest::for_amendments(version)
             || !slots.is_empty()
-            || !fee_locks.is_empty()
             || !are_consecutive
         {
             return Err(Refusal::Invalid(InvalidRequest::AmendmentReport {

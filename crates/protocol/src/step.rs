@@ -234,13 +234,11 @@ pub enum Operation {
     /// replace each voter's own check of the limits, other slots and the ledger, except for a forward. The
     /// client appends this operation.
     AttachChecks(Vec<Vote>),
-    /// Adds assignments to the allowance table. The ticket of one that they replace must be released.
+    /// Adds assignments to the allowance table. Only a step of format 5 has this operation or the next two.
     AssignShares(Vec<ShareAssignment>),
-    /// Records that the allowance table has the entries of all HTLCs in flight, which ends the other
-    /// shares of former tables. It is alone in its step, and needs attached checks.
+    /// Records that the allowance table has the entries of all HTLCs in flight.
     TakeOverAllowances,
-    /// Confirms the entries of the parent's allowance table, because the fee reserve covers them and
-    /// the watchtowers' fee locks. It is first in its step, and needs attached checks.
+    /// Confirms the entries of the parent's allowance table.
     ConfirmAllowances {
         /// An upper bound on the total of each watchtower's lock.
         max_locked_sat: u64,

@@ -87,8 +87,7 @@ impl Plan {
         }
         plan.is_workload = true;
         plan.has_gateway = rng.random_bool(GATEWAY_PROBABILITY);
-        plan.has_fee_market =
-            plan.build_limits().uses_fee_outputs && rng.random_bool(FEE_MARKET_PROBABILITY);
+        plan.has_fee_market = rng.random_bool(FEE_MARKET_PROBABILITY);
         if plan.has_fee_market && plan.has_spare_voters() {
             (plan.byzantine_voters).extend(std::mem::take(&mut plan.unreliable_voters));
         }

@@ -130,7 +130,6 @@ mod tests {
                 request,
                 amendments: Vec::new(),
                 epoch: None,
-                fee_locks: Vec::new(),
                 has_lost_state: false,
                 slots: Vec::new(),
             };

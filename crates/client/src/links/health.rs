@@ -67,8 +67,6 @@ pub struct VoterHealth {
     pub last_fault: Option<String>,
     /// The height of its ledger view, unless that is stale.
     pub ledger_height: Option<u32>,
-    /// Whether that view has the blocks that new forwards need.
-    pub can_confirm_allowances: bool,
     /// How far its clock is ahead of this host's, if it is connected.
     pub clock_offset_s: Option<i64>,
 }
@@ -191,10 +189,6 @@ impl Client {
                 fault_count: link.faults.count,
                 last_fault: link.faults.last_reason.clone(),
                 ledger_height: link.status.as_ref().and_then(|status| status.ledger_height),
-                can_confirm_allowances: link
-                    .status
-                    .as_ref()
-                    .is_some_and(|status| status.can_confirm_allowances()),
                 clock_offset_s: clock_offset_s.filter(|_| link.is_connected()),
             }
         };

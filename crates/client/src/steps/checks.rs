@@ -108,7 +108,7 @@ impl StepDriver {
             matches!(
                 operation,
                 Operation::UnroutePayment { .. } | Operation::ReleasePaymentRecord { .. }
-            ) || operation.requires_checks()
+            )
         }) && !step.has_valid_checks(self.client.cluster());
         if lacks_checks || self.client.has_expired_route(step) {
             return Ok(false);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{Operation, Slot, Step, Transition, needs_attached_checks};
+use lnquorum_protocol::{Operation, Slot, Step, Transition};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
 
@@ -119,10 +119,7 @@ impl StepDriver {
             Ok::<_, ClientError>((step, transition, verifier))
         });
         let (mut step, mut transition, verifier) = transition.await?;
-        if transition.has_volatile_links()
-            || needs_attached_checks(&step.operations)
-            || verifier == LinkVerifier::Voters
-        {
+        if transition.has_volatile_links() || verifier == LinkVerifier::Voters {
             Box::pin(self.attach_checks(&mut step, verifier)).await?;
             transition.header = step.header;
         }

@@ -23,7 +23,7 @@ fn format_limits(limits: &Limits) -> proto::Limits {
     // Destructures `limits`, so that a new limit cannot be omitted.
     macro_rules! convert_fields {
         ($($field:ident,)*) => {{
-            let Limits { $($field,)* uses_fee_outputs: _ } = *limits;
+            let Limits { $($field,)* } = *limits;
             proto::Limits { $($field: $field.into(),)* }
         }};
     }

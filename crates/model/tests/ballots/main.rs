@@ -1,6 +1,7 @@
 //! Exhaustive checks of merged steps, decisions, close ballots and recovery, and counterexamples for
 //! each weakened rule. Run with `--nocapture` to print state counts and traces.
 
+mod budgets;
 mod counterexamples;
 mod decisions;
 mod exhaustive;
@@ -8,7 +9,6 @@ mod forwards;
 mod instances;
 mod large;
 mod receipts;
-mod reserve;
 mod rotation;
 mod rotation_votes;
 mod timeouts;

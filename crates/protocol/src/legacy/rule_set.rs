@@ -9,7 +9,7 @@ use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step, Transit
 pub enum RuleSet {
     /// The rules for every new vote.
     Current,
-    /// It also allows a merged step with 2K devices or more.
+    /// It also allows a merged step with 2K devices or more, and changes of the allowances.
     Format5,
     /// Without the checks that format 4 lacked or made on a smaller total. It leaves an allowance table
     /// at version 2, and records no `peak_fee_exposure_sat` within `max_dust_exposure_sat`.

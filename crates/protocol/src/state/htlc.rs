@@ -157,6 +157,13 @@ impl LiveHtlc {
         matches!(self.link, HtlcRouting::Incoming(route) if route.is_some() || self.removal.is_none())
     }
 
+    /// Tells whether the fee reserve may have to pay for the claim of this HTLC: it is incoming, and
+    /// neither failed nor barred from routes. Once false, that stays false.
+    pub fn may_need_reserve(&self) -> bool {
+        matches!(self.link, HtlcRouting::Incoming(_))
+            && (self.removal.is_none() || self.is_fulfilled())
+    }
+
     /// Returns the route of an incoming HTLC.
     pub fn get_route(&self) -> Option<Route> {
         match self.link {

@@ -1,6 +1,5 @@
 //! The state that a certificate commits to.
 
-mod allowance;
 mod allowance_table;
 mod channel;
 mod charge;
@@ -11,8 +10,6 @@ mod htlc;
 mod merkle_set;
 mod payment_record;
 mod receipt_table;
-mod share_assignment;
-mod table_backing;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -20,7 +17,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, Point, SlotKeys, hash_tagged};
 
-pub use allowance::*;
 pub use allowance_table::*;
 pub use channel::*;
 pub use charge::*;
@@ -30,8 +26,6 @@ pub use htlc::*;
 pub use merkle_set::*;
 pub use payment_record::*;
 pub use receipt_table::*;
-pub use share_assignment::*;
-pub use table_backing::*;
 
 use crate::{Certificate, Cluster, CommitmentPoint, InvalidRequest, Payment, Refusal, legacy};
 
@@ -98,7 +92,7 @@ const PAYMENT_RECORDS_TAG: u32 = u32::from_le_bytes(*b"paid");
 /// state without that table so keeps the encoding that its certificate signs.
 const ALLOWANCE_TABLE_TAG: u32 = u32::from_le_bytes(*b"allw");
 const ALLOWANCE_TABLE_VERSION: u8 = 2;
-/// This version appends a [`TableBacking`].
+/// This version appends a [`crate::TableBacking`].
 const BACKED_TABLE_VERSION: u8 = 3;
 
 impl BorshSerialize for PaymentTable {

@@ -61,7 +61,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn require_allowance_slot(&self) -> Result<(), Violation> {
+    pub(super) fn require_allowance_slot(&self) -> Result<(), Violation> {
         Rule::FeeReserve.require_equal(
             "allowance_slot",
             self.state.slot,

@@ -164,7 +164,7 @@ impl Draft<'_> {
                         payment_hash,
                         route,
                     });
-                    if self.limits.uses_fee_outputs && needs_budget(route.amount_msat) {
+                    if needs_budget(route.amount_msat) {
                         checks.push(LinkCheck::Budgets { source, route });
                     }
                 }

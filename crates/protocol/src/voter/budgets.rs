@@ -179,9 +179,7 @@ impl Records {
         transition: &Transition,
     ) -> Result<(), Refusal> {
         let is_admission = |operation: &Operation| matches!(operation, Operation::AdmitBudgets(_));
-        let limits = &self.administration.get_current_settings().limits;
         if transition.state.channel.is_some()
-            && limits.uses_fee_outputs
             && (transition.offers_forward() || step.operations.iter().any(is_admission))
         {
             self.check_unclosed(step.header.slot)?;

@@ -9,19 +9,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::Voter;
 use crate::{SignedFeeLock, SlotReport};
 
-/// One voter's preimages, receipts and fee locks at its seal.
+/// One voter's preimages, receipts at its seal.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct InheritedRecords {
     /// Each has only preimages and receipts.
     pub slots: Vec<SlotReport>,
-    /// The watchtowers' locks.
+    /// Only a file of format 5 has any, and they are ignored.
     pub fee_locks: Vec<Arc<SignedFeeLock>>,
 }
 
 impl Voter {
     /// Returns what a replacement inherits from this voter.
     pub fn export_records(&self) -> InheritedRecords {
-        let fee_locks = self.list_fee_locks();
         let records = self.records.lock();
         let slots = (records.slots.keys())
             .map(|&slot| SlotReport {
@@ -33,7 +32,7 @@ impl Voter {
             .filter(|report| !report.preimages.is_empty() || !report.receipts.is_empty());
         InheritedRecords {
             slots: slots.collect(),
-            fee_locks,
+            fee_locks: Vec::new(),
         }
     }
 
@@ -49,9 +48,6 @@ impl Voter {
     pub(super) fn adopt_inherited_records(&self) {
         let inherited = self.records.lock().restart.inherited.clone();
         for records in inherited.iter() {
-            for signed in &records.fee_locks {
-                self.adopt_fee_lock(signed).ok();
-            }
             for report in &records.slots {
                 self.records.lock().adopt_reported_preimages(report);
             }

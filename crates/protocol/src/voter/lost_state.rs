@@ -19,10 +19,9 @@ impl Voter {
             Request::Sign { subject, .. } => {
                 matches!(&**subject, SigningTarget::Spend(request) if !request.is_node_only())
             }
-            Request::SignClose(_)
-            | Request::RecordClose(_)
-            | Request::LockFees { .. }
-            | Request::AdoptRecoveryVersion(_) => false,
+            Request::SignClose(_) | Request::RecordClose(_) | Request::AdoptRecoveryVersion(_) => {
+                false
+            }
             // The voter is starting, which bars all votes and all other outputs.
             _ => return Ok(()),
         };

@@ -200,12 +200,7 @@ impl Voter {
         }
         drop(records);
 
-        let fee_locks = match request.first_slot {
-            0 => self.list_fee_locks(),
-            _ => Vec::new(),
-        };
-        let (mut slots, mut size_bytes) =
-            (Vec::new(), count_encoded_bytes(&fee_locks).min(PAGE_BYTES));
+        let (mut slots, mut size_bytes) = (Vec::new(), 0);
         for (mut report, is_later) in candidates {
             if size_bytes > PAGE_BYTES {
                 next_slot = Some(report.slot);
@@ -222,7 +217,6 @@ impl Voter {
             request,
             amendments,
             epoch,
-            fee_locks,
             has_lost_state,
             slots,
             next_slot,
@@ -268,15 +262,11 @@ impl Voter {
         if let Some(claim) = &report.epoch {
             self.adopt_epoch(claim)?;
         }
-        for signed in &report.fee_locks {
-            // An honest reporter may lack the amendment that replaces a lock's key.
-            self.adopt_fee_lock(signed).ok();
-        }
         let version = self.get_settings().version;
         let reported_version =
             u64::from(report.request.settings_version) + report.amendments.len() as u64;
-        let has_unjudged_votes = reported_version > version.into()
-            && (!report.fee_locks.is_empty() || report.slots.iter().any(SlotReport::has_votes));
+        let has_unjudged_votes =
+            reported_version > version.into() && report.slots.iter().any(SlotReport::has_votes);
         let votes: Vec<_> = report
             .slots
             .par_iter()

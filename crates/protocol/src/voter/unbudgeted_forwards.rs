@@ -37,7 +37,7 @@ impl Voter {
     ) -> Result<(), Refusal> {
         let limits = &validation_context.settings.limits;
         let forwards = list_unbudgeted_forwards(state, validation_context)?;
-        if forwards.is_empty() || !limits.uses_fee_outputs {
+        if forwards.is_empty() {
             return Ok(());
         }
         let height = (validation_context.ledger.get_height()).ok_or(Missing::Ledger)?;

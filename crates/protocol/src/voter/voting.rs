@@ -12,9 +12,8 @@ use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
-    Certificate, CertifiedState, Missing, Operation, OutputRequest, Refusal, Response, Rule,
-    RuleSet, SignedStep, Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote,
-    Transition, Vote,
+    Certificate, CertifiedState, Missing, OutputRequest, Refusal, Response, RuleSet, SignedStep,
+    Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote, Transition, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -71,16 +70,6 @@ impl Voter {
                     self.apply_proposed_step(&signed.step, parent.as_deref(), statements)?;
                 transition.check_size()?;
                 self.check_own_evidence(&transition)?;
-                Rule::FeeReserve.require(
-                    !signed
-                        .step
-                        .operations
-                        .iter()
-                        .any(Operation::requires_checks)
-                        || signed.step.has_valid_checks(&self.cluster),
-                    "the attached checks of an update quorum",
-                    "none",
-                )?;
                 self.check_links(&signed.step, &transition, context)?;
                 if is_above_budget {
                     let parent = parent.as_ref().map(|parent| &*parent.state);
@@ -285,9 +274,6 @@ impl Voter {
     ) -> Result<(), Refusal> {
         self.cluster.verify_budget_statements(&step.operations)?;
         let has_checks = step.has_valid_checks(&self.cluster);
-        if !has_checks {
-            self.check_table_step(step, transition, context)?;
-        }
         let predates_budgets =
             (self.records.lock().steps_before_budgets).contains(&step.header.state);
         self.with_validation_context(context, |validation_context| {

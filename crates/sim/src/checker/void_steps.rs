@@ -4,7 +4,7 @@ use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::spend::Purpose;
 use lnquorum_protocol::{
     Backing, Charge, ChargeSubject, Cluster, LiveHtlc, RecordKey, Request, Response, Route,
-    ShareAssignment, SigningTarget, Slot, SlotState, Vote, VoterIndex,
+    SigningTarget, Slot, SlotState, Vote, VoterIndex,
 };
 use lnquorum_testkit::script::Disk;
 
@@ -140,7 +140,7 @@ impl Checker {
 
 /// Tells for each kind of entry whether `table` has one for the offered HTLC `live` of `slot`.
 fn list_entry_flags(table: &SlotState, slot: Slot, live: &LiveHtlc) -> Vec<bool> {
-    let Some((ticket, backing)) = live.get_backing() else {
+    let Some((ticket, _)) = live.get_backing() else {
         return Vec::new();
     };
     let (payments, payment_hash) = (&table.payments, live.htlc.payment_hash);
@@ -150,22 +150,11 @@ fn list_entry_flags(table: &SlotState, slot: Slot, live: &LiveHtlc) -> Vec<bool>
         amount_msat: live.htlc.amount_msat,
         cltv_expiry: live.htlc.cltv_expiry,
     };
-    let mut flags = vec![
+    vec![
         payments.records.find_record(payment_hash, route).is_some(),
         (payments.find_entry(&payment_hash)).is_some_and(|entry| entry.parts.contains(&route)),
         Charge::from_htlc(slot, live, 0).is_some_and(|charge| has_charge(table, &charge.subject)),
-    ];
-    if let Backing::Forward(source) = backing {
-        let assignment = ShareAssignment::from_route(source.slot, source.htlc_id, route);
-        let allowances = payments.allowances.as_deref();
-        flags.extend([
-            allowances.is_some_and(|table| table.backs_assignment(&assignment)),
-            allowances.is_some_and(|table| {
-                (table.list_htlc_allowances(source)).any(|entry| table.backs_allowance(entry))
-            }),
-        ]);
-    }
-    flags
+    ]
 }
 
 fn has_charge(table: &SlotState, subject: &ChargeSubject) -> bool {

@@ -83,7 +83,6 @@ impl Colluder {
             request,
             amendments: Vec::new(),
             epoch: None,
-            fee_locks: Vec::new(),
             has_lost_state: false,
             slots: Vec::new(),
             next_slot: None,

@@ -306,10 +306,6 @@ impl VoterRow {
             Some(status) => status.ledger_height,
             None => observed.and_then(|observed| observed.ledger_height),
         };
-        let can_confirm_allowances = match status {
-            Some(status) => status.can_confirm_allowances(),
-            None => observed.is_some_and(|observed| observed.can_confirm_allowances),
-        };
         let step_count = (status.map(|status| status.step_count)).or_else(|| observed?.step_count);
         Self {
             name,
@@ -330,10 +326,9 @@ impl VoterRow {
                 .zip(step_count)
                 .map(|(expected, actual)| expected.saturating_sub(actual)),
             ledger_height,
-            is_ledger_stale: !can_confirm_allowances
-                || ledger_height.is_none_or(|height| {
-                    Some(u64::from(height) + MAX_LEDGER_LAG_BLOCKS) < baseline.ledger_height
-                }),
+            is_ledger_stale: ledger_height.is_none_or(|height| {
+                Some(u64::from(height) + MAX_LEDGER_LAG_BLOCKS) < baseline.ledger_height
+            }),
             ledger_tip_age_s: (answer.and_then(|answer| answer.overview.tip_time_s))
                 .map(|time_s| baseline.now_s.saturating_sub(time_s)),
             clock_offset_s: get_clock_offset_s(result, observed)

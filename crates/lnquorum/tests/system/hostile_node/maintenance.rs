@@ -13,8 +13,8 @@ use lnquorum_testkit::ledger::{Ledger, TransactionReport};
 use lnquorum_testkit::mutation::Mutant;
 use lnquorum_testkit::script::{Coordinator, build_add};
 
-use super::allowance_attacks::amend_limits;
 use super::anchor_attacks::assert_broken_rule;
+use super::daily_limits::amend_limits;
 use super::testbed::*;
 use crate::command::wait_until;
 

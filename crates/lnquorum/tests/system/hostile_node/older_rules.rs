@@ -1,17 +1,18 @@
 //! New steps under an older settings version, or with an operation of format 3.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use lnquorum_protocol::{
     Allowance, AllowanceUpdate, Backing, Charge, ChargeSubject, Evidence, Operation, PAYMENT_SLOT,
-    Route, Rule, RuleSet, ShareAssignment, SignedStep, Slot, SlotState, Source, Step, Transition,
-    Update, hash_operations,
+    Route, Rule, RuleSet, SignedStep, Slot, SlotState, Source, Step, Transition, Update,
+    hash_operations,
 };
 use lnquorum_testkit::script::build_add;
 
 use super::AttackResult;
-use super::allowance_attacks::amend_limits;
+use super::daily_limits::amend_limits;
 use super::testbed::*;
 
 /// Forwards HTLC 0 of `slot`, writes it off, and has the next peer fulfill the forward.
@@ -56,26 +57,6 @@ fn attempt_write_offs(allowance_slot: Slot) -> [Result<(), Option<Rule>>; 2] {
     testbed.open_channels(4).unwrap();
     let older_settings = testbed.node.settings.clone();
     amend_limits(testbed, |limits| limits.allowance_slot = allowance_slot);
-    // Devices read allowances from the current table, whichever version a step names.
-    let allowance = Allowance {
-        slot: 1,
-        first_htlc_id: 0,
-        htlc_count: 1,
-        amount_msat: AMOUNT_MSAT,
-        cltv_expiry: INCOMING_EXPIRY,
-    };
-    let update = AllowanceUpdate {
-        granted: [allowance].into(),
-        ..AllowanceUpdate::default()
-    };
-    if allowance_slot != older_settings.limits.allowance_slot {
-        testbed.node.update_allowances(update).unwrap();
-        let assignment = ShareAssignment::from_route(1, 0, build_route(3));
-        testbed
-            .submit(allowance_slot, Operation::AssignShares(vec![assignment]))
-            .unwrap();
-        testbed.node.confirm_allowances().unwrap();
-    }
     let attempts = [(1, older_settings), (2, testbed.node.settings.clone())];
     attempts.map(|(slot, settings)| {
         testbed.node.settings = settings;
@@ -179,4 +160,33 @@ fn new_legacy_update_with_a_valid_header_gets_no_honest_vote() {
     assert_eq!(ballot.refusals.len(), HONEST_VOTERS.len());
     let error = node.certify_step(&prepared, &ballot).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::FeeReserve));
+}
+
+#[test]
+fn table_takes_no_new_allowance() {
+    let testbed = &mut Testbed::start();
+    testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
+    let allowances = BTreeSet::from([Allowance {
+        slot: 1,
+        first_htlc_id: 0,
+        htlc_count: 1,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: INCOMING_EXPIRY,
+    }]);
+    let [mut grant, mut release] = [(); 2].map(|()| Box::<AllowanceUpdate>::default());
+    (grant.granted, release.released) = (allowances.clone(), allowances);
+    for operation in [
+        Operation::UpdateAllowances(grant),
+        Operation::UpdateAllowances(release),
+        Operation::AssignShares(Vec::new()),
+        Operation::TakeOverAllowances,
+        Operation::ConfirmAllowances { max_locked_sat: 0 },
+    ] {
+        let step =
+            (testbed.node).prepare_step_under(PAYMENT_SLOT, vec![operation], RuleSet::Format5);
+        assert!(step.state.is_ok());
+        let ballot = testbed.node.collect_votes(&step);
+        let error = testbed.node.certify_step(&step, &ballot).unwrap_err();
+        assert!(error.to_string().contains("only charges"), "{error}");
+    }
 }

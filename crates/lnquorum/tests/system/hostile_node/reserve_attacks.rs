@@ -9,8 +9,8 @@ use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::script::{ChannelOptions, ScriptError};
 
 use super::AttackResult;
-use super::allowance_attacks::amend_limits;
 use super::anchor_attacks::Anchor;
+use super::daily_limits::amend_limits;
 use super::testbed::*;
 use super::watchtower_attacks::expire_incoming_htlc;
 use crate::onchain::ledger_account::find_output;

@@ -5,10 +5,7 @@ use std::sync::Arc;
 
 use lnquorum_client::{Client, StepRequest};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
-use lnquorum_protocol::{
-    Cluster, CoordinatorSignature, FeeLock, HtlcPreimage, Operation, Request, Response,
-    SignedFeeLock,
-};
+use lnquorum_protocol::{Cluster, HtlcPreimage, Operation, Request, Response};
 use lnquorum_setup::Name;
 use lnquorum_storage::{Batch, StorageError, Store};
 use lnquorum_testkit::cluster::{LocalRotation, Process};
@@ -112,7 +109,7 @@ async fn device_that_is_lost_during_a_table_step_is_replaced_without_witnesses()
 
 /// Device 0 is the only honest voter that continues with these records, and gives the replacement no report.
 #[tokio::test]
-async fn replacement_has_the_preimages_and_fee_locks_of_every_continuing_voter() {
+async fn replacement_has_the_preimages_of_every_continuing_voter() {
     let mut fixture = start_fixture().await;
     let payment_id = fixture.send_forward(Resolution::Hold).await;
     let preimage = fixture.peer_options.seed.derive_preimage(payment_id);
@@ -122,36 +119,16 @@ async fn replacement_has_the_preimages_and_fee_locks_of_every_continuing_voter()
 
     fixture.cluster.start(Process::Voter(0)).unwrap();
     let watchtower = fixture.connect_watchtower().await;
-    let identity = (fixture
-        .cluster
-        .load_coordinator(Name::Watchtower(0))
-        .unwrap())
-    .identity;
-    let lock = FeeLock {
-        version: u64::MAX,
-        ..FeeLock::default()
-    };
-    let signature = CoordinatorSignature {
-        key: identity.public_identity(),
-        attestation: identity.attest(&watchtower.cluster().hash_request(&lock)),
-    };
-    let expected_lock = Arc::new(SignedFeeLock { lock, signature });
     let expected_preimage = HtlcPreimage {
         htlc_id: Some(0),
         preimage,
-    };
-    let lock_fees = |locks| Request::LockFees {
-        locks,
-        needs_total: false,
     };
     let record_preimage = Request::RecordPreimages {
         slot: incoming.slot,
         sequence: 0,
         preimages: vec![expected_preimage],
     };
-    for request in [lock_fees(vec![expected_lock.clone()]), record_preimage] {
-        request_until_served(&watchtower, 0, request).await;
-    }
+    request_until_served(&watchtower, 0, record_preimage).await;
     watchtower.shut_down().await;
     fixture.cluster.kill(Process::Voter(0));
     rotation.run_on_all_voters("switch", COMPLETE_TEXT);
@@ -173,11 +150,6 @@ async fn replacement_has_the_preimages_and_fee_locks_of_every_continuing_voter()
         request_until_served(&watchtower, 4, Request::GetPreimages(vec![incoming.slot])).await;
     assert!(
         matches!(&response, Response::Preimages(reports) if reports[0].preimages.contains_key(&expected_preimage)),
-        "{response:?}"
-    );
-    let response = request_until_served(&watchtower, 4, lock_fees(Vec::new())).await;
-    assert!(
-        matches!(&response, Response::FeeLocks(report) if report.locks.contains(&expected_lock)),
         "{response:?}"
     );
 }

@@ -144,11 +144,7 @@ fn states_of_format_5_have_confirmed_allowances_a_payment_record_and_funding_inp
         };
         let assignment = ShareAssignment::from_route(slot, live.htlc.id, route);
         let mut tables = (states.iter()).flat_map(|certified| &certified.state.payments.allowances);
-        forward_count += usize::from(tables.any(|table| {
-            table.backs_assignment(&assignment)
-                && (table.list_htlc_allowances(assignment.source))
-                    .any(|allowance| table.backs_allowance(allowance))
-        }));
+        forward_count += usize::from(tables.any(|table| table.has_assignment(&assignment)));
     }
     assert!(forward_count >= 3, "{forward_count} backed forwards");
 

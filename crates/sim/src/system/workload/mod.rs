@@ -23,7 +23,6 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval};
 use tokio_util::sync::CancellationToken;
 
@@ -70,9 +69,6 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
     let simulation = system.simulation.clone();
     // The model decides which closes have a reason.
     simulation.is_close_allowed.set(true);
-    if !simulation.plan.build_limits().uses_fee_outputs {
-        (simulation.funds).deposit_outputs(Account::FeeReserve, 2_000_000, 1);
-    }
     let workload = Rc::new(Workload {
         amendments: Amendments::new(&simulation),
         round: RefCell::new(simulation.stopped.child_token()),

@@ -1,4 +1,4 @@
-//! The forward for which the outgoing half of an allowance pays.
+//! The forward for which the outgoing half of an allowance paid in format 5.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

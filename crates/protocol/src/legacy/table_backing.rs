@@ -1,13 +1,10 @@
-//! Which entries of an allowance table the fee reserve is known to back.
-//!
-//! A new entry is unconfirmed: no device signs with it, and no watchtower pays for it. A later step
-//! confirms it, with the checks of an update quorum that has it certified.
+//! Format 5's assignments and confirmations in an allowance table. Only the replay of a stored step changes them.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Allowance, AllowanceTable, IncomingHtlc, MerkleSet, ShareAssignment, Source};
+use crate::{Allowance, AllowanceTable, MerkleSet, ShareAssignment, Source};
 
 /// What version 3 adds to an [`AllowanceTable`].
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -32,74 +29,11 @@ pub struct TableBacking {
 
 impl AllowanceTable {
     /// Returns the part of version 3, after converting a table of version 2.
-    pub fn modify_backing(&mut self) -> &mut TableBacking {
+    pub(crate) fn modify_backing(&mut self) -> &mut TableBacking {
         self.backing.get_or_insert_with(|| TableBacking {
             is_upgraded: self.allowances.count_entries() > 0,
             ..TableBacking::default()
         })
-    }
-
-    /// Returns [`TableBacking::takeover_version`].
-    pub fn get_takeover_version(&self) -> Option<u32> {
-        self.backing.as_ref()?.takeover_version
-    }
-
-    /// Returns [`TableBacking::confirmed_version`].
-    pub fn get_confirmed_version(&self) -> Option<u32> {
-        self.backing.as_ref()?.confirmed_version
-    }
-
-    /// Tells whether devices may have signed forwards with this table that have no assignment.
-    pub fn predates_assignments(&self) -> bool {
-        (self.backing.as_ref()).map_or(self.allowances.count_entries() > 0, |backing| {
-            backing.is_upgraded
-        })
-    }
-
-    /// Tells whether the table accepts new allowances and assignments. Between a takeover and its
-    /// confirmation, a new entry would regain a share of the former table without any check.
-    pub fn accepts_entries(&self) -> bool {
-        self.get_takeover_version() == self.get_confirmed_version()
-    }
-
-    /// Tells whether a confirmation would change the table's entries.
-    pub fn has_unconfirmed_entries(&self) -> bool {
-        match self
-            .backing
-            .as_ref()
-            .filter(|backing| backing.confirmed_version.is_some())
-        {
-            Some(backing) => {
-                !backing.unconfirmed_allowances.is_empty()
-                    || !backing.unconfirmed_assignments.is_empty()
-            }
-            None => self.allowances.count_entries() > 0,
-        }
-    }
-
-    /// Tells whether the table has `allowance`, and it is confirmed or from an earlier version.
-    pub fn backs_allowance(&self, allowance: &Allowance) -> bool {
-        self.allowances.contains(allowance)
-            && self.backing.as_ref().is_none_or(|backing| {
-                (backing.is_upgraded || backing.confirmed_version.is_some())
-                    && !backing.unconfirmed_allowances.contains(allowance)
-            })
-    }
-
-    /// Tells whether the table has `assignment`, and it is confirmed.
-    pub fn backs_assignment(&self, assignment: &ShareAssignment) -> bool {
-        self.has_assignment(assignment)
-            && self.backing.as_ref().is_some_and(|backing| {
-                backing.confirmed_version.is_some()
-                    && !backing.unconfirmed_assignments.contains(assignment)
-            })
-    }
-
-    /// Tells whether `assignment` and an allowance that covers `incoming` are confirmed.
-    pub fn backs_forward(&self, incoming: &IncomingHtlc, assignment: &ShareAssignment) -> bool {
-        self.backs_assignment(assignment)
-            && (self.list_htlc_allowances(assignment.source))
-                .any(|allowance| allowance.covers_htlc(incoming) && self.backs_allowance(allowance))
     }
 
     /// Tells whether the table has `assignment`, confirmed or not.
@@ -125,7 +59,7 @@ impl AllowanceTable {
     }
 
     /// Adds `allowance` as unconfirmed, and returns whether it is new.
-    pub fn insert_allowance(&mut self, allowance: Allowance) -> bool {
+    pub(crate) fn insert_allowance(&mut self, allowance: Allowance) -> bool {
         let is_new = self.allowances.insert(allowance);
         if let Some(backing) = &mut self.backing
             && is_new
@@ -137,7 +71,7 @@ impl AllowanceTable {
     }
 
     /// Removes `allowance`, and the assignment of a source that has no other.
-    pub fn remove_allowance(&mut self, allowance: &Allowance) {
+    pub(crate) fn remove_allowance(&mut self, allowance: &Allowance) {
         self.allowances.remove(allowance);
         if let Some(backing) = &mut self.backing {
             backing.unconfirmed_allowances.remove(allowance);
@@ -152,7 +86,7 @@ impl AllowanceTable {
     }
 
     /// Removes and returns the allowances whose `cltv_expiry` is below `min_expiry`.
-    pub fn remove_expired(&mut self, min_expiry: u32) -> Vec<Allowance> {
+    pub(crate) fn remove_expired(&mut self, min_expiry: u32) -> Vec<Allowance> {
         let expired = self.allowances.remove_expired(min_expiry.into());
         expired
             .iter()
@@ -161,23 +95,25 @@ impl AllowanceTable {
     }
 
     /// Adds `assignment` as unconfirmed, unless the table has it or its source has no allowance.
-    /// Returns the assignment that it replaces.
-    pub fn insert_assignment(&mut self, assignment: ShareAssignment) -> Option<ShareAssignment> {
-        self.list_htlc_allowances(assignment.source).next()?;
-        if self.has_assignment(&assignment) {
-            return None;
+    pub(crate) fn insert_assignment(&mut self, assignment: ShareAssignment) {
+        if self
+            .list_htlc_allowances(assignment.source)
+            .next()
+            .is_none()
+            || self.has_assignment(&assignment)
+        {
+            return;
         }
-        let replaced = self.remove_assignment(assignment.source);
+        self.remove_assignment(assignment.source);
         let backing = self.modify_backing();
         backing.assignments.insert(assignment);
         if backing.confirmed_version.is_some() {
             backing.unconfirmed_assignments.insert(assignment);
         }
-        replaced
     }
 
     /// Applies [`crate::Operation::ConfirmAllowances`], without its checks.
-    pub fn confirm_entries(&mut self, max_locked_sat: u64) {
+    pub(crate) fn confirm_entries(&mut self, max_locked_sat: u64) {
         let total_msat = self.allowances.get_total_msat();
         let backing = self.modify_backing();
         (backing.confirmed_total_msat, backing.max_locked_sat) = (total_msat, max_locked_sat);

@@ -47,14 +47,17 @@ impl LedgerView for TruncatedLedger<'_> {
 
 impl Client {
     /// Waits, for at most 5 s, until an update quorum reports the height of the client's ledger view.
-    pub async fn wait_for_voter_views(&self) {
+    /// Returns whether one does.
+    pub async fn wait_for_voter_views(&self) -> bool {
         let (height, deadline) = (
             self.shared.options.ledger.get_height(),
             Instant::now() + LAGGING_QUORUM_TIMEOUT,
         );
-        while self.find_quorum_value(|status| status.ledger_height >= height) == Some(false)
-            && Instant::now() < deadline
-        {
+        loop {
+            let has_height = self.find_quorum_value(|status| status.ledger_height >= height);
+            if has_height != Some(false) || Instant::now() >= deadline {
+                return has_height == Some(true);
+            }
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -72,8 +72,9 @@ async fn fail_back_is_not_proposed_before_the_voters_have_its_block() {
     let result = remove_route(&channel, Evidence::WriteOff).await;
     assert_eq!(result, Err(ClientError::Rejected(Missing::Ledger.into())));
     channel.revoke_local().await.unwrap();
+    assert!(!channel.client.wait_for_voter_views().await);
     *cluster.ledger.mined_count.lock() = 1;
-    channel.client.wait_for_voter_views().await;
+    assert!(channel.client.wait_for_voter_views().await);
     assert_eq!(remove_route(&channel, Evidence::WriteOff).await, Ok(()));
 }
 

@@ -38,8 +38,7 @@ impl Service {
                 Missing::Ledger => {
                     let is_current =
                         self.wait_for_channels(linked_slots).await && self.has_voters_height();
-                    self.client.wait_for_voter_views().await;
-                    is_current
+                    self.client.wait_for_voter_views().await && is_current
                 }
                 _ => false,
             };

@@ -51,16 +51,10 @@ pub(crate) struct Funds {
 impl Simulation {
     /// Funds the fee reserve, and with `has_wallet_funds` the wallet. Returns the first deposit.
     pub fn deposit_funds(&self, has_wallet_funds: bool) -> OutPoint {
-        let reserve_sat = self.keys.cluster.manifest().settings.limits.fee_reserve_sat;
         self.add_to_count("seeds/with an empty wallet", (!has_wallet_funds).into());
-        let fee_outputs = build_fee_outputs(&self.keys.cluster);
-        let pool_sat = if fee_outputs.is_empty() {
-            reserve_sat
-        } else {
-            POOL_SAT
-        };
-        self.funds.deposit_all(&fee_outputs);
-        let value_sat = pool_sat.div_ceil(OUTPUT_COUNT as u64);
+        self.funds
+            .deposit_all(&build_fee_outputs(&self.keys.cluster));
+        let value_sat = POOL_SAT.div_ceil(OUTPUT_COUNT as u64);
         let outpoint = (self.funds).deposit_outputs(Account::FeeReserve, value_sat, OUTPUT_COUNT);
         if has_wallet_funds {
             (self.funds).deposit_outputs(Account::Wallet, WALLET_OUTPUT_SAT, OUTPUT_COUNT);

@@ -48,6 +48,7 @@ One run of `mixed_amounts.toml`, with the default reserve, refused none of 23,44
 - **A route in the hold's step can be pending without its HTLC in any certified state.** The fix of [an earlier bug](bugs/pending_route_closes_outgoing.md) looked only at channels with an unrouted HTLC, so a watchtower could again close the idle outgoing channel.
   The first idea was that watchtowers ignore a pending route of a revocable HTLC. That seems sound, but it weakens a safety rule on an argument alone, and a test of that rule failed. Instead, a new process takes ownership of every channel that closed less than 100 blocks ago.
 - **The client's own steps left the node's copy of the state behind.** Bars had been rare enough to hide that. A channel's task now adopts each later state with the same commitments.
+- **The step that ends a budget could start during the last check of a rotation's drain,** which then failed. A sweep over the drain's start time showed it only with the 500 ms delay. A drain now admits no new step on a channel.
 - **Publishing the default plan** put a step on slot 0 of every idle cluster, and broke four tests that count steps. Every reader derives that plan itself, so only a different one is published.
 - **A part's refusal was dropped when it was first read.** A receipt's decision reads it more than once, and would have started over each time. It now stands for 1 s.
 - **Three voters without a ledger view failed a received part after 5 s.** It had waited before, and holds up nothing, so it waits again. A forward still fails.

@@ -28,6 +28,8 @@ impl Client {
     /// A step that gets no certificate is skipped if it is on a table, if its channel is not ready, or if the ledger view
     /// shows it as closed. That view should watch the fundings of [`Self::list_unfinished_slots`].
     pub async fn drain(&self, replaced: VoterSet, timeout: Duration) -> Result<Epoch> {
+        // The client would otherwise start steps of its own, which end budgets.
+        self.shared.steps.gate.close_channel_steps();
         let voters = self.list_voters().difference(replaced);
         let result = self.wait_until_drained(voters, timeout).await;
         self.shut_down().await;

@@ -34,6 +34,13 @@ pub(crate) struct StepGate {
     table_steps: TaskTracker,
 }
 
+impl StepGate {
+    /// Admits no further step, except on the table's slot.
+    pub fn close_channel_steps(&self) {
+        self.other_steps.close();
+    }
+}
+
 impl Rosters {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         Self {

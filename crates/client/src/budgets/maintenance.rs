@@ -49,14 +49,15 @@ impl Client {
         );
     }
 
-    /// Waits for a version other than `previous`, with an update quorum and a current ledger view.
-    async fn wait_for_pass(&self, previous: Option<PassVersion>) -> PassVersion {
+    /// Waits for a version other than `previous`, or for the end of an outage, with a current ledger view.
+    async fn wait_for_pass(&self, mut previous: Option<PassVersion>) -> PassVersion {
         loop {
             sleep(POLL_INTERVAL).await;
-            if let Ok(Some(height)) = self.with_index(|index| self.refresh_outputs(index))
+            if !self.is_available() || self.is_suspended() {
+                previous = None;
+            } else if let Ok(Some(height)) = self.with_index(|index| self.refresh_outputs(index))
                 && let version = (height, self.get_settings().version)
                 && Some(version) != previous
-                && self.is_available()
             {
                 return version;
             }

@@ -35,6 +35,8 @@ pub(super) struct SlotProgress {
     /// Whether a task is making, or about to make, a step of the client's own.
     pub is_stepping: bool,
     step_backoff: Backoff,
+    /// The latest state that [`Self::plan_work`] has seen.
+    sequence: u64,
     /// The earliest time for which a timer is set.
     pub timer_at: Option<Instant>,
 }
@@ -68,6 +70,9 @@ impl SlotProgress {
     /// Returns the work for the state `sequence`, whose budgets need `due`. The caller starts a query for
     /// `queried_keys`, and reports each with [`Self::complete_statement`] or [`Self::fail_statement`].
     pub fn plan_work(&mut self, sequence: u64, due: &[DueStatement], now: Instant) -> Work {
+        if std::mem::replace(&mut self.sequence, sequence) != sequence {
+            self.step_backoff = Backoff::default();
+        }
         let due = BTreeMap::from_iter(due.iter().map(|due| (due.key, due.is_urgent)));
         // The votes on a step arrive before its state is installed.
         (self.collections).retain(|key, known| known.sequence > sequence || due.contains_key(key));
@@ -136,9 +141,8 @@ impl SlotProgress {
     /// Notes the result of a step of the client's own.
     pub fn finish_step(&mut self, is_certified: bool, now: Instant) {
         self.is_stepping = false;
-        match is_certified {
-            true => self.step_backoff = Backoff::default(),
-            false => self.step_backoff.record_failure(now),
+        if !is_certified {
+            self.step_backoff.record_failure(now);
         }
     }
 
@@ -250,5 +254,7 @@ mod tests {
         progress.finish_step(false, now);
         assert!(!progress.plan_work(0, &due, now).is_step_due);
         assert!(progress.plan_work(0, &due, retry_at).is_step_due);
+        // A step of the caller shows that the slot takes steps again.
+        assert!(progress.plan_work(1, &due, now).is_step_due);
     }
 }

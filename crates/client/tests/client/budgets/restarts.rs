@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use lnquorum_crypto::VoterSet;
+use lnquorum_protocol::history::HistoryResponse;
+use lnquorum_protocol::{Request, Response};
 use tokio::time::timeout;
 
 use super::*;
@@ -52,5 +55,39 @@ async fn request_that_only_some_voters_have_blocks_no_forward_of_a_successor() {
         let outputs = BTreeSet::from_iter(budgets.iter().flat_map(|budget| &budget.outputs));
         assert_eq!(outputs.len(), budgets.len());
         wait_until(|| stalled.get_state().budgets.is_empty()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_leaves_no_step_of_an_ending_budget_behind() {
+    // With this many free outputs, an end's step starts 500 ms after its statements.
+    let limits = Limits {
+        fee_reserve_sat: 20_000_000,
+        ..Limits::default()
+    };
+    let mut fixture = Fixture::start_with(limits).await;
+    // Only the daemon serves the history.
+    for voter in 0..7 {
+        fixture
+            .cluster
+            .set_hook(voter, |request, response| match request {
+                Request::History(_) => Some(Response::History(HistoryResponse::Progress(
+                    Default::default(),
+                ))),
+                _ => Some(response),
+            });
+    }
+    for delay_ms in (300..540).step_by(20) {
+        fixture.run_forward(AMOUNT_SAT).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        let drain = (fixture.get_client()).drain(VoterSet::EMPTY, Duration::from_secs(10));
+        drain.await.unwrap();
+        let (slot, sequence) = (fixture.incoming.slot, fixture.incoming.get_state().sequence);
+        for voter in 0..7 {
+            assert_eq!(fixture.cluster.get_sequence(voter, slot), Some(sequence));
+            assert!(fixture.cluster.read_record(voter, slot).pending.is_empty());
+        }
+        fixture.restart_node(true).await;
+        wait_until(|| fixture.list_budgets().is_empty()).await;
     }
 }

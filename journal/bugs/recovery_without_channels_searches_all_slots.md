@@ -13,4 +13,9 @@
 **Reverted.** K old disks look intact too, and the short search omitted our balance in every later channel. All slots are the default again, and tests pass `--slot-count 0`.
 A gap limit, as in BIP 44, was rejected: open and swept channels leave no output, so no gap proves that the search is complete.
 
-**Test.** `operator/old_disks_hide_later_channel`.
+**Cost.** With the release build of `17c5a26e`, whose search is the same, 4 threads and a machine at a load of about 100, the closes confirmed after 2.5 s and the payout after 7.8 s.
+The command exited after 244 s, with about 340 CPU seconds and 485 MB, and 41 CPU seconds on each device. Mainnet adds nine passes over its UTXO set. `wait`, `sweep` and each repetition paid that again.
+
+**Second fix.** The keys and the last searched blocks are stored, so a later command reads only the blocks since. Storing only that the search had ended was rejected: an unknown channel can close later.
+
+**Tests.** `operator/old_disks_hide_later_channel` and `operator/recovery_repeats_key_search`. With fee outputs the first passed whatever was missing, because its initial balance omitted their accounts. So did four other cases.

@@ -29,7 +29,7 @@ def check_recovery(cluster, is_control):
     cluster.start_all()
     peers = Peers(cluster, 2)
     incoming, outgoing = peers.open_channels([0, 1])
-    initial_sat = cluster.get_balance(cluster.wallet_address) + cluster.get_balance(cluster.reserve_address) + 1_000_000
+    initial_sat = cluster.sum_accounts_sat() + 1_000_000
     if not is_control:
         cluster.stop_process("device0")
     file_name = cluster.approve_act(f"--expires-in-s {LIFETIME_S} limits max_bump_feerate_per_kw=12500", (2, 3, 4))

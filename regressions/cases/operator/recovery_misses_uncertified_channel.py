@@ -23,7 +23,8 @@ from rotation_harness import (
     wait_until,
 )
 
-DELAY_S, PUSH_SAT, MAX_FEE_SAT = 0.3, 900_000, 10_000
+# The payout of the fee outputs costs about 9,000 sat.
+DELAY_S, PUSH_SAT, MAX_FEE_SAT = 0.3, 900_000, 20_000
 DEVICE_INDEXES = (0, 1, 2)
 
 
@@ -35,7 +36,7 @@ def check_recovery(cluster, is_control):
     cluster.start_all()
     require_true(wait_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
     peers = Peers(cluster, 1)
-    initial_sat = cluster.get_balance(cluster.wallet_address) + cluster.get_balance(cluster.reserve_address)
+    initial_sat = cluster.sum_accounts_sat()
     for name in ["device0", "device1"]:
         cluster.stop_process(name)
     time.sleep(2)

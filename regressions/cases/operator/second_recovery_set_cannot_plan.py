@@ -22,7 +22,8 @@ from rotation_harness import (
     wait_until,
 )
 
-DELAY_S, CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 0.3, 1_000_000, 10_000
+# The payout of the fee outputs costs about 9,000 sat.
+DELAY_S, CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 0.3, 1_000_000, 20_000
 
 
 def check_recovery(cluster, is_control):
@@ -33,11 +34,7 @@ def check_recovery(cluster, is_control):
     cluster.start_all()
     peers = Peers(cluster, 2)
     channels = peers.open_channels([0, 1])
-    expected_sat = (
-        cluster.get_balance(cluster.wallet_address)
-        + cluster.get_balance(cluster.reserve_address)
-        + CHANNEL_BALANCES_SAT
-    )
+    expected_sat = cluster.sum_accounts_sat() + CHANNEL_BALANCES_SAT
     for name in ["device0", "device1"]:
         cluster.stop_process(name)
     time.sleep(3)

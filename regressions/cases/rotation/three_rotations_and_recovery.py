@@ -62,7 +62,7 @@ def recover_funds(cluster, funding):
     for name in ["node", "watchtower", "device2", "device3"]:
         cluster.stop_process(name)
     cluster.mine_blocks(1)
-    initial_sat = cluster.get_balance(cluster.wallet_address) + cluster.get_balance(cluster.reserve_address)
+    initial_sat = cluster.sum_accounts_sat()
     cluster.call_ledger("simminetransactions", [funding])
     cluster.mine_blocks(3)
     freeze_devices(cluster, RECOVERY_DEVICES)

@@ -2,6 +2,7 @@
 //!
 //! The script of such an output depends only on its slot's `payment_basepoint`. The search derives
 //! those keys in batches, looks for each batch in the UTXO set, and for all of them in new blocks.
+//! A later command continues from the [`KeyCache`], so it searches only the blocks since.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use bitcoin::{BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_channel::CommitmentFormat;
+use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_client::Client;
 use lnquorum_crypto::{DeviceSet, Point, interpolate_public_key};
 use lnquorum_ledger::{ChainTip, RpcClient};
@@ -19,6 +21,7 @@ use lnquorum_protocol::{MAX_PAYMENT_POINT_COUNT, Slot};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
+use super::key_cache::{KeyCache, SearchCursor, SlotKeys};
 use super::payment_keys::{build_refusal, read_share_points, sign_sweep};
 use super::{FundingStatus, Recovery};
 use crate::AdminError;
@@ -29,6 +32,10 @@ const FIRST_BATCH_SLOT_COUNT: Slot = 16_384;
 const MAX_BATCH_SCRIPT_COUNT: Slot = 262_144;
 /// The keys of this many slots are derived without the thread pool.
 const MAX_INLINE_SLOT_COUNT: usize = 256;
+/// After more blocks, the passes over the UTXO set are repeated instead of reading each block.
+const MAX_RESUMED_BLOCK_COUNT: u32 = 4096;
+/// A stored search follows a reorganization of this many blocks.
+const STORED_BLOCK_COUNT: usize = 144;
 const CONCURRENT_REQUEST_COUNT: usize = 4;
 const CONCURRENT_SWEEP_COUNT: usize = 32;
 const CONFIRMATION_TARGET_BLOCKS: u32 = 6;
@@ -42,7 +49,7 @@ pub struct KeySearchProgress {
     pub searched_slot_count: Slot,
     /// The slots to search.
     pub slot_count: Slot,
-    /// The outputs that this run has found.
+    /// The outputs that have been found, by earlier commands too.
     pub found_count: usize,
     /// The total of those whose sweep has not confirmed.
     pub pending_sat: u64,
@@ -69,14 +76,16 @@ pub(super) struct KeySearch<'a> {
     /// The resolver sweeps these.
     recorded_slots: BTreeSet<Slot>,
     slot_count: Slot,
-    /// By slot.
-    payment_basepoints: Vec<Point>,
+    cache: KeyCache,
+    /// Compressed, by slot.
+    payment_basepoints: Vec<[u8; 33]>,
     scripts: HashMap<ScriptBuf, (Slot, CommitmentFormat)>,
     /// The scripts of the last batch, until the UTXO set has been searched for them.
     unscanned_scripts: Vec<ScriptBuf>,
     /// The blocks that have been searched, by height.
     block_hashes: BTreeMap<u32, BlockHash>,
-    /// Swept outputs stay, because a reorganization can undo a sweep.
+    /// Swept outputs stay, because a reorganization can undo a sweep. So do those of `recorded_slots`,
+    /// because a later command may lack their records.
     balances: BTreeMap<OutPoint, RemoteBalance>,
 }
 
@@ -89,6 +98,10 @@ impl<'a> KeySearch<'a> {
             devices: recovery.devices,
             recorded_slots: (recovery.iter_channels().map(|(state, _)| state.slot)).collect(),
             slot_count,
+            cache: KeyCache {
+                directory: recovery.data_directory.clone(),
+                source: (*recovery.cluster().id(), recovery.devices),
+            },
             payment_basepoints: Vec::new(),
             scripts: HashMap::new(),
             unscanned_scripts: Vec::new(),
@@ -102,6 +115,10 @@ impl<'a> KeySearch<'a> {
         if self.slot_count == 0 {
             progress.send_replace(Some(KeySearchProgress::default()));
             return std::future::pending().await;
+        }
+        if let Err(error) = self.resume_search().await {
+            tracing::warn!(%error, "cannot continue the earlier search by key; repeating it");
+            self = Self::new(self.recovery, self.slot_count);
         }
         let (mut finished_tip, mut last_error) = (None, None);
         loop {
@@ -128,6 +145,43 @@ impl<'a> KeySearch<'a> {
         }
     }
 
+    /// Restores the results of an earlier command, and searches the blocks since.
+    async fn resume_search(&mut self) -> Result<(), AdminError> {
+        let Some(cursor) = self.cache.read_cursor().await else {
+            return Ok(());
+        };
+        let tip = self.rpc.get_tip().await?;
+        let oldest_height = tip.height.saturating_sub(MAX_RESUMED_BLOCK_COUNT);
+        if cursor.block_hashes.range(oldest_height..).next().is_none() {
+            return Ok(());
+        }
+        let slot_count = self.slot_count.min(cursor.slot_count);
+        while (self.payment_basepoints.len() as Slot) < slot_count {
+            self.add_next_batch(slot_count).await?;
+        }
+        let block_hashes = cursor.block_hashes.into_iter();
+        (self.block_hashes).extend(block_hashes.map(|(height, hash)| (height, hash.0)));
+        (self.balances).extend(
+            cursor
+                .balances
+                .into_iter()
+                .map(|balance| (balance.outpoint, balance)),
+        );
+        self.search_blocks(&tip).await
+    }
+
+    /// Requires that the UTXO set has been searched for all scripts.
+    async fn store_cursor(&self) {
+        let block_hashes = self.block_hashes.iter().rev().take(STORED_BLOCK_COUNT);
+        let cursor = SearchCursor {
+            slot_count: self.payment_basepoints.len() as Slot,
+            block_hashes: (block_hashes.map(|(height, hash)| (*height, Consensus(*hash))))
+                .collect(),
+            balances: self.balances.values().cloned().collect(),
+        };
+        self.cache.write_cursor(cursor).await;
+    }
+
     async fn run_pass(&mut self) -> Result<KeySearchProgress, AdminError> {
         // Before the tip is read, so that the searched blocks have the close of each omitted opening.
         let openings = self.recovery.find_openings().await?;
@@ -136,7 +190,7 @@ impl<'a> KeySearch<'a> {
         // In this order, the UTXO set has what the searched blocks pay to the new scripts.
         self.search_blocks(&self.rpc.get_tip().await?).await?;
         if self.unscanned_scripts.is_empty() {
-            self.derive_next_batch().await?;
+            self.add_next_batch(0).await?;
         }
         if !self.unscanned_scripts.is_empty() {
             for (outpoint, output) in self
@@ -144,10 +198,11 @@ impl<'a> KeySearch<'a> {
                 .find_unspent_outputs(&self.unscanned_scripts)
                 .await?
             {
-                self.add_output(outpoint, &output);
+                self.add_output(outpoint, &output)?;
             }
             self.unscanned_scripts.clear();
         }
+        self.store_cursor().await;
         let unfunded_count = (self.recovery.iter_pending_openings())
             .filter(|record| {
                 matches!(
@@ -185,7 +240,7 @@ impl<'a> KeySearch<'a> {
             for transaction in &block.txdata {
                 let txid = transaction.compute_txid();
                 for (vout, output) in (0..).zip(&transaction.output) {
-                    self.add_output(OutPoint::new(txid, vout), output);
+                    self.add_output(OutPoint::new(txid, vout), output)?;
                 }
             }
             searched.push((height, hash));
@@ -195,27 +250,56 @@ impl<'a> KeySearch<'a> {
         Ok(())
     }
 
-    fn add_output(&mut self, outpoint: OutPoint, output: &TxOut) {
+    fn add_output(&mut self, outpoint: OutPoint, output: &TxOut) -> Result<(), AdminError> {
         if let Some(&(slot, format)) = self.scripts.get(&output.script_pubkey) {
             let balance = RemoteBalance {
                 slot,
-                payment_basepoint: self.payment_basepoints[slot as usize],
+                payment_basepoint: Point::from_compressed(&self.payment_basepoints[slot as usize])
+                    .map_err(build_refusal)?,
                 format,
                 outpoint,
                 value_sat: output.value.to_sat(),
             };
             self.balances.insert(outpoint, balance);
         }
+        Ok(())
     }
 
-    async fn derive_next_batch(&mut self) -> Result<(), AdminError> {
+    /// The UTXO set has already been searched for the slots below `scanned_slot_count`.
+    async fn add_next_batch(&mut self, scanned_slot_count: Slot) -> Result<(), AdminError> {
         let start = self.payment_basepoints.len() as Slot;
         let batch_slot_count = match start {
             0 => FIRST_BATCH_SLOT_COUNT,
             _ => MAX_BATCH_SCRIPT_COUNT / CommitmentFormat::ALL.len() as Slot,
         };
         let end = self.slot_count.min(start.saturating_add(batch_slot_count));
-        let pages = (start..end).step_by(MAX_PAYMENT_POINT_COUNT as usize);
+        if start == end {
+            return Ok(());
+        }
+        let keys = match self.cache.read_batch(start).await {
+            Some(keys) if keys.len() >= (start..end).len() => keys,
+            _ => {
+                (self
+                    .cache
+                    .write_batch(start, self.derive_batch(start..end).await?))
+                .await
+            }
+        };
+        for (slot, keys) in (start..end).zip(keys) {
+            self.payment_basepoints.push(keys.payment_basepoint);
+            for (Consensus(script), format) in keys.scripts.into_iter().zip(CommitmentFormat::ALL) {
+                if slot >= scanned_slot_count {
+                    self.unscanned_scripts.push(script.clone());
+                }
+                self.scripts.insert(script, (slot, format));
+            }
+        }
+        Ok(())
+    }
+
+    async fn derive_batch(&self, slots: Range<Slot>) -> Result<Vec<SlotKeys>, AdminError> {
+        let end = slots.end;
+        let pages = slots.step_by(MAX_PAYMENT_POINT_COUNT as usize);
         let pages: Vec<_> = stream::iter(pages)
             .map(|first| {
                 self.derive_keys(first..end.min(first.saturating_add(MAX_PAYMENT_POINT_COUNT)))
@@ -223,31 +307,23 @@ impl<'a> KeySearch<'a> {
             .buffered(CONCURRENT_REQUEST_COUNT)
             .try_collect()
             .await?;
-        for (slot, (point, scripts)) in (start..).zip(pages.into_iter().flatten()) {
-            self.payment_basepoints.push(point);
-            for (script, format) in scripts.into_iter().zip(CommitmentFormat::ALL) {
-                if !self.recorded_slots.contains(&slot) {
-                    self.scripts.insert(script.clone(), (slot, format));
-                    self.unscanned_scripts.push(script);
-                }
-            }
-        }
-        Ok(())
+        Ok(pages.into_iter().flatten().collect())
     }
 
-    /// Returns the `payment_basepoint` of each of `slots`, and its script in each format.
-    async fn derive_keys(
-        &self,
-        slots: Range<Slot>,
-    ) -> Result<Vec<(Point, Vec<ScriptBuf>)>, AdminError> {
+    async fn derive_keys(&self, slots: Range<Slot>) -> Result<Vec<SlotKeys>, AdminError> {
         let share_points = read_share_points(self.client, self.devices, slots.clone()).await?;
         let devices = self.devices;
         let derive_slot = move |index: usize| {
             let points = Vec::from_iter(share_points.iter().map(|points| points[index]));
             let point = interpolate_public_key(devices, &points).map_err(build_refusal)?;
-            let plans = CommitmentFormat::ALL.map(|format| format.resolve_to_remote(point));
-            let scripts = plans.map(|plan| Ok(plan.map_err(build_refusal)?.script_pubkey));
-            Ok((point, Result::<_, AdminError>::from_iter(scripts)?))
+            let [first, second] = CommitmentFormat::ALL.map(|format| {
+                let plan = format.resolve_to_remote(point).map_err(build_refusal);
+                plan.map(|plan| Consensus(plan.script_pubkey))
+            });
+            Ok(SlotKeys {
+                payment_basepoint: point.to_compressed(),
+                scripts: [first?, second?],
+            })
         };
         if slots.len() <= MAX_INLINE_SLOT_COUNT {
             return (0..slots.len()).map(derive_slot).collect();
@@ -258,7 +334,10 @@ impl<'a> KeySearch<'a> {
 
     /// Broadcasts a sweep of each unspent balance at the current feerate.
     async fn sweep_balances(&self) -> Result<KeySearchProgress, AdminError> {
-        let outpoints = Vec::from_iter(self.balances.keys().copied());
+        let balances = Vec::from_iter(
+            (self.balances.values()).filter(|balance| !self.recorded_slots.contains(&balance.slot)),
+        );
+        let outpoints = Vec::from_iter(balances.iter().map(|balance| balance.outpoint));
         let outputs = self.rpc.get_unspent_outputs(&outpoints).await?;
         let feerate = self
             .rpc
@@ -267,12 +346,12 @@ impl<'a> KeySearch<'a> {
         let mut progress = KeySearchProgress {
             searched_slot_count: self.payment_basepoints.len() as Slot,
             slot_count: self.slot_count,
-            found_count: self.balances.len(),
+            found_count: balances.len(),
             ..KeySearchProgress::default()
         };
         let mut sweeps = Vec::new();
         for (balance, _) in
-            (self.balances.values().zip(outputs)).filter(|(_, output)| output.is_some())
+            (balances.into_iter().zip(outputs)).filter(|(_, output)| output.is_some())
         {
             match self.select_fee_sat(balance, feerate)? {
                 Some(fee_sat) => {

@@ -6,6 +6,7 @@
 mod backend;
 mod channels;
 mod close_requests;
+mod key_cache;
 mod key_search;
 mod limits;
 mod openings;
@@ -16,7 +17,7 @@ mod start;
 mod sweep;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ pub struct Recovery {
     openings: Vec<(Arc<SlotState>, FundingStatus)>,
     /// Whether any device has stored the epoch of a node process.
     has_node_epoch: bool,
+    /// Where the search by key keeps its results.
+    data_directory: Option<PathBuf>,
 }
 
 impl Recovery {
@@ -77,7 +80,10 @@ impl Recovery {
         rpc.get_tip().await?;
         let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
         let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
-        Self::connect(client, follower, directory.identity.public_identity()).await
+        Ok(Self {
+            data_directory: Some(directory.data_directory),
+            ..Self::connect(client, follower, directory.identity.public_identity()).await?
+        })
     }
 
     /// Like [`Self::open`], for a `client` with `key`, and a `follower` that tracks all accounts.
@@ -100,6 +106,7 @@ impl Recovery {
             refused_slots: BTreeSet::new(),
             openings: Vec::new(),
             has_node_epoch: epoch_flags.contains(&true),
+            data_directory: None,
         };
         recovery.read_records().await?;
         Ok(recovery)

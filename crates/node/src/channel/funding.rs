@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lnquorum_channel::Side;
 use lnquorum_client::StepRequest;
 use lnquorum_onchain::tracker::SpendStatus;
 use lnquorum_onchain::{FUNDING_TIMEOUT_BLOCKS, FundingPlan};
@@ -9,7 +10,7 @@ use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{FundingTerms, Operation, Phase};
 use tokio::time::Instant;
 
-use super::{Annotation, ChannelTask, LONG_RETRY_DELAY};
+use super::{Annotation, ChannelTask, Interruption, LONG_RETRY_DELAY};
 
 impl ChannelTask {
     pub(super) fn is_awaiting_funding(&self) -> bool {
@@ -149,6 +150,22 @@ impl ChannelTask {
             self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
         }
+    }
+
+    /// Certifies a step before a channel without our first commitment is forgotten. Another host's log
+    /// can have that commitment, and that host would then fund a channel that its peer has failed.
+    pub(super) async fn abandon_opening(&mut self) -> Result<bool, Interruption> {
+        let is_funder = self.get_channel().parameters().funder == Side::Local;
+        let operation = self.node.client.plan_ownership_step(self.handle.slot);
+        if let Some(operation) = operation.filter(|_| is_funder) {
+            Box::pin(self.submit_step(vec![operation], None)).await?;
+            return Ok(true);
+        }
+        // Its `channel_reestablish` may be in the mailbox, which nothing reads any more.
+        if let Some(connection) = (self.node.registry).find_connection(&self.handle.setup.peer_id) {
+            connection.send_error(self.handle.id, "the channel's opening was interrupted");
+        }
+        Ok(false)
     }
 
     fn is_funding_double_spent(&self) -> bool {

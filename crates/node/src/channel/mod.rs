@@ -208,7 +208,7 @@ impl ChannelTask {
             let sequence = client.get_state(slot).map_or(0, |state| state.sequence);
             // Boxed, so that an idle task does not hold the memory of a step.
             match Box::pin(self.advance()).await {
-                Ok(_) if self.state.get_next_local_number() == 0 => return,
+                Ok(false) if self.state.get_next_local_number() == 0 => return,
                 Ok(true) => continue,
                 Ok(false) => {}
                 Err(interruption) => {
@@ -235,6 +235,9 @@ impl ChannelTask {
         if self.needs_resume {
             self.resume_slot().await?;
             return Ok(true);
+        }
+        if self.state.get_next_local_number() == 0 {
+            return self.abandon_opening().await;
         }
         node.client.check_slot_unretired(self.handle.slot)?;
         self.adopt_client_steps();

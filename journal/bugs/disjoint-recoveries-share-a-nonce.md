@@ -1,6 +1,6 @@
 # Two disjoint recoveries can sign two versions with one nonce
 
-**Found by** a model-run reading of the recovery rules. **Fixed.**
+**Found by** a model-run reading of the recovery rules. **Open for a hostile recovery tool, in clusters with N ≥ 2K that were set up before format 5.**
 
 **Symptom.** At 3-of-7, devices 0 to 2 and devices 3 to 5 have voted on different versions of a merged step. Each set is frozen, approves its own plan, and signs its version.
 
@@ -25,4 +25,6 @@ The first idea, a check in the vote alone, would have let a restarting voter ado
 or a hostile recovery tool. K-1 liars reach at most two sets, and a leak takes three. Proving a stored step to the other devices would need a vote from a frozen one, and was not built.
 
 **Tests.** `new_cluster_with_two_disjoint_sets_of_k_devices_has_no_merged_steps`, `disjoint_recoveries_sign_at_most_one_version` and
-`upgraded_cluster_with_disjoint_sets_of_k_devices_takes_only_stored_merged_steps`.
+`upgraded_cluster_with_disjoint_sets_of_k_devices_takes_only_stored_merged_steps`. `disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version` is expected to fail:
+its tool proposes two versions on which no device has voted. That tool is within the threat model, so this is no limit of the design.
+A fix could mark each state that a step of format 6 has produced, because such a state has no merged child.

@@ -645,6 +645,29 @@ fn disjoint_recoveries_sign_at_most_one_version() {
     assert_eq!(first, second);
 }
 
+/// An open bug; see `journal/bugs/disjoint-recoveries-share-a-nonce.md`. No device has voted on either version.
+#[test]
+#[should_panic(expected = "two versions are signed with one nonce")]
+fn disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version() {
+    let mut fixture = Fixture::start_with_shape((3, 7, 0));
+    fixture.node.colluders.clear();
+    let versions =
+        [[0, 1, 2], [3, 4, 5]].map(|devices| (devices, fixture.prepare_merged_step(false).1));
+    let [first, second] = versions.map(|(devices, proposal)| {
+        let mut recovery = fixture.freeze_devices(devices);
+        for device in devices {
+            fixture.bind_device(&mut recovery, device, &proposal);
+        }
+        (recovery.sign_close(&fixture.submit_plan(devices, &proposal))).ok()
+    });
+    assert!(
+        first
+            .zip(second)
+            .is_none_or(|(first, second)| first == second),
+        "two versions are signed with one nonce"
+    );
+}
+
 /// Such a cluster keeps its ballots, for the merged steps that were pending at the upgrade.
 #[test]
 fn upgraded_cluster_with_disjoint_sets_of_k_devices_takes_only_stored_merged_steps() {

@@ -6,17 +6,18 @@ use lnquorum_testkit::cluster::{ClusterOptions, LocalRotation, Process};
 use lnquorum_testkit::script::{ChannelOptions, Coordinator, ScriptedChannel, build_add};
 
 use super::restart_cluster;
-use crate::node::fixture::{Fixture, wait_for_all_voters};
+use crate::node::fixture::{Fixture, wait_for_all_voters, wait_until};
 
 /// Above the slots of the node's pool.
 const SLOT: u32 = 5_000;
 
-/// Makes the channel ready, and collects the votes on its first update. Returns the funding.
+/// Makes the channel ready, and collects the votes on its first update. Returns the funding, and
+/// the peer's commitment.
 async fn leave_unfinished_step(
     fixture: &mut Fixture,
     is_merged: bool,
     enters_ballot: bool,
-) -> Transaction {
+) -> [Transaction; 2] {
     fixture.cluster.kill(Process::Node);
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     let (ledger, runtime) = (fixture.ledger.clone(), tokio::runtime::Handle::current());
@@ -43,7 +44,10 @@ async fn leave_unfinished_step(
         if enters_ballot {
             node.enter_ballot(SLOT, &[]).unwrap();
         }
-        funding.unwrap()
+        [
+            funding.unwrap(),
+            channel.peer.commitments[0].transaction.clone(),
+        ]
     };
     tokio::task::spawn_blocking(run_script).await.unwrap()
 }
@@ -51,7 +55,7 @@ async fn leave_unfinished_step(
 async fn check_replacement_and_close(witness_count: u8) {
     let configure = |options: &mut ClusterOptions| options.witness_count = Some(witness_count);
     let mut fixture = Fixture::start_with(configure, |_| {}).await;
-    let funding = leave_unfinished_step(&mut fixture, witness_count > 0, false).await;
+    let [funding, _] = leave_unfinished_step(&mut fixture, witness_count > 0, false).await;
     let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[0]).unwrap();
     let watchtower = fixture.connect_watchtower().await;
     let expected = watchtower.force_close(SLOT).await.unwrap().transaction;
@@ -90,7 +94,7 @@ async fn device_is_replaced_despite_a_ballot_and_the_next_roster_closes() {
 async fn device_is_replaced_once_a_channel_without_a_safe_close_is_abandoned() {
     let configure = |options: &mut ClusterOptions| options.witness_count = Some(2);
     let mut fixture = Fixture::start_with(configure, |_| {}).await;
-    leave_unfinished_step(&mut fixture, true, true).await;
+    let transactions = leave_unfinished_step(&mut fixture, true, true).await;
     let mut rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[0]).unwrap();
     rotation.switch_options = vec![format!("--abandon={SLOT}")];
     rotation.switch_running_cluster().unwrap();
@@ -102,4 +106,12 @@ async fn device_is_replaced_once_a_channel_without_a_safe_close_is_abandoned() {
         result.err(),
         Some(lnquorum_client::ClientError::ResolvedSlot(SLOT))
     );
+
+    // The funding appears after all, and the peer closes.
+    let initial_sat = fixture.confirm_wallet_balance().await;
+    (fixture.ledger.mine_transactions(&transactions).await).unwrap();
+    wait_until("the sweep of our 5,000,000 sat", async || {
+        (fixture.confirm_wallet_balance().await > initial_sat + 4_990_000).then_some(())
+    })
+    .await;
 }

@@ -20,7 +20,9 @@ def check_recovery(cluster, is_control):
     cluster.mine_blocks(10)
     approve_plan(cluster, DEVICE_INDEXES)
     errors = {"scantxoutset": {"code": -8, "message": "Scan already in progress"}}
-    cluster.call_ledger("simsetbehavior", {"prune_height": cluster.get_height() - 6} if is_control else {"errors": errors})
+    cluster.call_ledger(
+        "simsetbehavior", {"prune_height": cluster.get_height() - 6} if is_control else {"errors": errors}
+    )
     return deployment.check_sweep()
 
 

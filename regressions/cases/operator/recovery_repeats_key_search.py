@@ -4,8 +4,8 @@ All K disks are older than the second channel, whose peer closes between the com
 so `scantxoutset` fails for the second command. With --control it works, but a block in between is pruned.
 """
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from old_disk_harness import DEVICE_INDEXES, OldDiskDeployment
+from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import require_true, run_scenario
 
 

@@ -72,6 +72,9 @@ pub(crate) fn send_responses(service: &Service, jobs: &[Job], responses: Vec<Res
     let mut frames: Vec<(Arc<Origin>, ResponseFrame)> = Vec::new();
     for (job, response) in jobs.iter().zip(responses) {
         service.metrics.count_response(&response);
+        if matches!(response, Response::StepVote(_)) {
+            job.timing.log_vote();
+        }
         let Some(response) =
             service
                 .interceptor

@@ -23,6 +23,7 @@ mod rotation;
 mod scheduler;
 mod service;
 mod session;
+mod timing;
 mod worker;
 
 pub use daemon::run_voter;

@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::metrics::Metrics;
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
+use crate::timing::JobTiming;
 
 /// What orders jobs. It includes the sender, so that a hostile node's requests on a slot cannot keep
 /// a watchtower's waiting.
@@ -46,6 +47,7 @@ pub(crate) struct Job {
     pub origin: Arc<Origin>,
     /// The slots that the request has waited for.
     pub awaited_slots: Vec<Slot>,
+    pub timing: JobTiming,
     /// The request's share of its sender's budget, which bounds every queue of jobs.
     pub _permit: OwnedSemaphorePermit,
 }

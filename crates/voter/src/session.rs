@@ -2,6 +2,7 @@
 //! `Vec<(u64, Response)>`, where the number is an id that the requester chooses.
 
 use std::sync::Arc;
+use std::time::Instant;
 use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +11,7 @@ use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveErr
 use tokio::sync::Semaphore;
 
 use crate::service::{Job, JobScheduler, Origin, SenderSlot, Service};
+use crate::timing::JobTiming;
 use crate::worker::is_bulk_request;
 
 /// The encoded size of the unanswered requests of one key. At the limit, its connections are not
@@ -40,7 +42,7 @@ pub(crate) async fn read_requests(
     let mut jobs = Vec::new();
     loop {
         let frame = receiver.receive().await?;
-        let mut bytes = &frame[..];
+        let (mut bytes, received_at) = (&frame[..], Instant::now());
         // Decoded one at a time, because a frame can hold millions of short requests.
         for _ in 0..u32::deserialize(&mut bytes)? {
             let remaining_bytes = bytes.len();
@@ -64,6 +66,7 @@ pub(crate) async fn read_requests(
                     request,
                     origin,
                     awaited_slots: Vec::new(),
+                    timing: JobTiming::new(received_at),
                     _permit: permit,
                 },
             ));

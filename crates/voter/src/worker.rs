@@ -44,6 +44,7 @@ pub(crate) fn is_short_job(job: &Job, is_device: bool) -> bool {
 pub(crate) fn run_worker(service: &Service, jobs: &JobScheduler) -> Result<(), VoterError> {
     let mut finished_slot = None;
     while let Some((slot, mut job)) = jobs.take_job(finished_slot.take()) {
+        job.timing.record_start();
         let reply = match start_job(service, &job)? {
             Progress::Finished(reply) => reply,
             Progress::Recorded(vote) => {
@@ -65,6 +66,7 @@ pub(crate) fn run_worker(service: &Service, jobs: &JobScheduler) -> Result<(), V
             jobs.defer_job(slot, job, dependency);
             continue;
         }
+        job.timing.record_reply();
         dispatch_reply(service, job, reply);
         finished_slot = slot;
     }
@@ -72,7 +74,7 @@ pub(crate) fn run_worker(service: &Service, jobs: &JobScheduler) -> Result<(), V
 }
 
 /// Runs the curve operations of `vote`, if possible during its sync.
-fn finish_vote(service: &Service, job: Job, vote: RecordedVote) {
+fn finish_vote(service: &Service, mut job: Job, vote: RecordedVote) {
     let voter = &service.voter;
     let is_device = voter.cluster().is_device(voter.index());
     let early_commit = is_device.then(|| {
@@ -81,6 +83,7 @@ fn finish_vote(service: &Service, job: Job, vote: RecordedVote) {
             .update_schedule(ReplySchedule::request_early_commit)
     });
     let reply = with_context(service, &job, |context| voter.finish_vote(vote, context));
+    job.timing.record_reply();
     let Some(number) = early_commit.flatten() else {
         return dispatch_reply(service, job, reply);
     };

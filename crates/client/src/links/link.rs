@@ -202,6 +202,10 @@ impl ResponseSender {
         if link.connection_id == self.connection_id {
             let now = Instant::now();
             for (id, response) in responses {
+                if let (Response::StepVote(_), Some(call)) = (&response, link.calls.get(&id)) {
+                    let round_trip_us = (now - call.sent_at).as_micros();
+                    tracing::trace!(target: "timing", voter = self.voter, round_trip_us, "response");
+                }
                 link.handle_response(id, response, now);
             }
         }

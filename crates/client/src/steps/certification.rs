@@ -106,6 +106,9 @@ impl StepDriver {
                     if tally.add_vote(voter, &response.vote, Instant::now()) {
                         budget_statements.add_verdicts(cluster, voter, &response.budget_statements);
                         locked.add_vote(voter, *response);
+                        if tally.has_quorum() {
+                            tracing::trace!(target: "timing", voter, "last_vote");
+                        }
                         continue;
                     }
                     client.report_fault(voter, "invalid vote on a step");

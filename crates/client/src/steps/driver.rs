@@ -82,7 +82,7 @@ impl StepDriver {
             note,
             peer_nonce,
         } = request;
-        let _admission = client.admit_step(slot)?;
+        let (_admission, started_at) = (client.admit_step(slot)?, Instant::now());
         let (parent, is_closing) = {
             let data = entry.data.lock();
             (data.certified.clone(), data.close_request.is_some())
@@ -124,6 +124,7 @@ impl StepDriver {
             transition.header = step.header;
         }
         tracing::trace!(slot, "logging a step");
+        let checked_at = Instant::now();
         let job_count = is_signing
             .then(|| count_commitment_jobs(&transition.state))
             .transpose()?;
@@ -158,6 +159,7 @@ impl StepDriver {
             .plan_standby(&step.step, planned.as_ref())
             .unwrap_or_default();
         tracing::trace!(slot, "proposing a step");
+        let proposed_at = Instant::now();
         let request = VoteRequest {
             step,
             statements,
@@ -173,6 +175,14 @@ impl StepDriver {
             }
             result => result?,
         };
+        tracing::trace!(
+            target: "timing",
+            slot,
+            check_us = (checked_at - started_at).as_micros(),
+            log_us = (proposed_at - checked_at).as_micros(),
+            vote_us = proposed_at.elapsed().as_micros(),
+            "step"
+        );
         entry.data.lock().has_own_step = true;
         let effects = transition.effects;
 

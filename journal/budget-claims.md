@@ -26,6 +26,12 @@ Tests on real processes changed the design in these points:
 - **An outgoing HTLC's schedule follows the incoming expiry.** A recovery that came 14 blocks after the outgoing expiry paid 263,501 sat at an estimate of 1 sat/vB, with 480 blocks left.
 - **The read of the budgets waits for a deadline.** An idle close needs no budget, so it records nothing more on the voters.
 
+## Scale
+
+`budgets_pay_for_2000_closes_that_are_due_in_one_block` has 2,000 channels with one paid forward of 12,000 sat each, a stopped node, and one watchtower that may use only budgets.
+Blocks take 10 sat/vB, and the estimate is 1. In one run of a debug build on a loaded machine, all closes confirmed 8 blocks before the expiry, and all claims 4 blocks before.
+The slowest pass took 12 s. The simulated ledger had no competing traffic.
+
 ## What became worse
 
 A close and its HTLC transaction could each pay half of the forward from any free output. Now they share the budget, and only the pool or the wallet adds to it, after a missed block.

@@ -152,6 +152,7 @@ impl<'a> Pass<'a> {
             height,
             role: self.scheduler.config.role,
             budgets: const { &ChannelBudgets::EMPTY },
+            scheduler: self.scheduler,
         }
     }
 

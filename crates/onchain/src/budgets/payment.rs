@@ -6,12 +6,13 @@ use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use futures::future::join_all;
 use lnquorum_ledger::MempoolEntry;
 use lnquorum_protocol::spend::{ChannelClaims, ClaimCosts, Purpose, SpendRequest};
+use lnquorum_protocol::{Budget, Source, Ticket};
 
-use super::HtlcKey;
 use super::planner::{
     BudgetSpend, FeeSchedule, PendingClaim, Plan, has_missed_at_cap, is_near, plan_anchor_spend,
     plan_htlc_transaction,
 };
+use super::{HtlcKey, count_slack_blocks};
 use crate::OnChainError;
 use crate::broadcast::Broadcaster;
 use crate::commitment::PendingClose;
@@ -102,6 +103,18 @@ impl Broadcaster<'_> {
         schedule.cap_height = (schedule.cap_height).saturating_add(self.budgets.slack_blocks[&key]);
         let plan = plan_htlc_transaction(budgets, &terms, &schedule, &pending);
         self.execute_plan(plan, claims, None).await
+    }
+
+    /// Returns the slack of the outgoing budget for `ticket`, or 0 if the record of `source` has none.
+    pub fn find_slack_blocks(&self, source: Source, ticket: Ticket) -> u32 {
+        let is_outgoing = |budget: &&Budget| {
+            budget.get_paid_slot(source.slot) == Some(self.record.state.slot)
+                && HtlcKey::from_budget(budget) == Some(HtlcKey::Outgoing(ticket))
+        };
+        let record = self.scheduler.get_record(source.slot);
+        (record.iter().flat_map(|record| &record.state.budgets))
+            .find(is_outgoing)
+            .map_or(0, |budget| count_slack_blocks(budget, self.limits))
     }
 
     /// Returns the least feerate for a sweep with `terms` from the peer's commitment, which pays its own

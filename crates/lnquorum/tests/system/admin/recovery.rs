@@ -334,6 +334,14 @@ impl RecoveryTest {
             .await;
         scenario.confirm_closing(scenario.second).await
     }
+
+    /// Waits for the timeouts on the second channel's `closing`. Near the incoming expiries they would pay their caps.
+    async fn time_out_forwards(&self, closing: &Transaction) {
+        (self.scenario.mine_to_offset(INCOMING_UNPAID.expiry_offset)).await;
+        for forward in [INCOMING_PAID, INCOMING_UNPAID] {
+            (self.scenario.wait_for_claim(closing, forward.outgoing_sat)).await;
+        }
+    }
 }
 
 impl Drop for RecoveryTest {
@@ -471,9 +479,7 @@ async fn peers_close_and_a_breach_is_punished_without_a_force_close() {
     test.start_tool(false);
     let penalty_sat = test.punish_first_peer().await;
     let closing = test.close_as_second_peer().await;
-    test.scenario
-        .mine_to_offset(INCOMING_UNPAID.expiry_offset)
-        .await;
+    test.time_out_forwards(&closing).await;
     test.wait_for_tool().await;
     assert!(test.approve_plan().contains("holds all 0 commitments"));
     test.start_tool(true);
@@ -498,9 +504,7 @@ async fn closes_of_peers_after_the_plan_are_resolved_too() {
         .await;
     let breach = test.scenario.confirm_closing(test.scenario.first).await;
     test.start_tool(true);
-    test.scenario
-        .mine_to_offset(INCOMING_UNPAID.expiry_offset)
-        .await;
+    test.time_out_forwards(&closing).await;
     test.wait_for_tool().await;
     test.check_destination(
         sum_claimable_sat(&breach) + test.second_balance_sat,

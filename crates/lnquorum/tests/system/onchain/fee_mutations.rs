@@ -40,14 +40,19 @@ const CASES: [(&str, &str, &str); 6] = [
 #[ignore = "builds a patched copy of the source"]
 fn each_bound_on_fees_is_needed() {
     for (mutations, test_name, expected_message) in CASES {
-        let outcome = (Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap())
-            .run_test("system", test_name, mutations)
-            .unwrap_or_else(|error| panic!("{error}"));
-        println!("{}", outcome.output);
-        assert!(!outcome.is_passed, "{test_name} passes with {mutations}");
-        assert!(
-            outcome.output.contains(expected_message),
-            "expected {expected_message:?}"
-        );
+        assert_mutant_fails(mutations, test_name, expected_message);
     }
+}
+
+/// Requires that the system test `test_name` fails with `expected_message` under `mutations`.
+pub fn assert_mutant_fails(mutations: &str, test_name: &str, expected_message: &str) {
+    let outcome = (Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap())
+        .run_test("system", test_name, mutations)
+        .unwrap_or_else(|error| panic!("{error}"));
+    println!("{}", outcome.output);
+    assert!(!outcome.is_passed, "{test_name} passes with {mutations}");
+    assert!(
+        outcome.output.contains(expected_message),
+        "expected {expected_message:?}"
+    );
 }

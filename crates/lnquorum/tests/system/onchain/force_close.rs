@@ -192,8 +192,9 @@ async fn close_with_lying_devices(witness_count: u8, behaviors: [LieBehavior; 2]
     }
     let first = scenario.confirm_closing(scenario.first).await;
     let second = scenario.confirm_closing(scenario.second).await;
-    scenario.mine_to_offset(INCOMING_UNPAID.expiry_offset).await;
-    for forward in PENDING_FORWARDS {
+    // A claim that is first possible near the incoming HTLC's expiry would pay its cap.
+    for forward in [OFFERED_UNPAID, OFFERED_PAID, INCOMING_PAID, INCOMING_UNPAID] {
+        scenario.mine_to_offset(forward.expiry_offset).await;
         let closing = if forward.is_incoming { &second } else { &first };
         scenario.wait_for_claim(closing, forward.outgoing_sat).await;
     }

@@ -5,7 +5,7 @@ mod balance;
 mod breach;
 mod bulk;
 mod closed_channels;
-mod fee_mutations;
+pub mod fee_mutations;
 mod force_close;
 mod hidden_step;
 pub mod ledger_account;

@@ -176,6 +176,27 @@ fn late_timeout_pays_its_cap_only_near_the_incoming_expiry() {
     });
 }
 
+/// As for our own commitment, with the same slack.
+#[test]
+fn late_sweep_of_an_outgoing_htlc_pays_its_cap_only_near_the_incoming_expiry() {
+    let variants = [
+        (OUTGOING_EXPIRY + 15, 10, 10 * 200),
+        (INCOMING_EXPIRY - 18, 400, AMOUNT_SAT / 2),
+    ];
+    check_variants(variants, |(height, mining_sat_per_vb, max_fee_sat)| {
+        let testbed = &mut start_pending_forward();
+        testbed.cluster.kill(Process::Watchtower);
+        set_feerates(testbed, mining_sat_per_vb, 10);
+        testbed.mine_to_height(height - 1);
+        let commitment = testbed.channels[&2].peer.commitments.last().unwrap();
+        assert!(testbed.mine_transaction(&commitment.transaction));
+        testbed.cluster.start(Process::Watchtower).unwrap();
+        assert_htlc_is_claimed(testbed, 2, height + 1);
+        let fee_sat = find_claim(testbed, 2, AMOUNT_SAT).unwrap().fee.to_sat();
+        assert!(fee_sat <= max_fee_sat, "fee_sat {fee_sat}");
+    });
+}
+
 /// The sweep pays its own fee, and has no missed block to learn the feerate from.
 #[test]
 fn sweep_of_the_peers_commitment_pays_its_cap_at_any_estimate() {

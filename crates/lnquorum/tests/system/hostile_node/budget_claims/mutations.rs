@@ -1,6 +1,6 @@
 //! Each rule of the payment from budgets has a test that fails in a patched copy without it.
 
-use lnquorum_testkit::mutation::Mutant;
+use crate::onchain::fee_mutations::assert_mutant_fails;
 
 /// Each row is the mutation, the test, and a part of its failure message.
 macro_rules! define_mutations {
@@ -9,7 +9,8 @@ macro_rules! define_mutations {
         #[ignore = "builds a patched copy of the source"]
         fn $mutation() {
             let test_name = concat!(stringify!($module), "::", stringify!($test));
-            check_mutation(stringify!($mutation), test_name, $message);
+            let test_name = format!("hostile_node::budget_claims::{test_name}");
+            assert_mutant_fails(stringify!($mutation), &test_name, $message);
         })*
     };
 }
@@ -31,17 +32,4 @@ define_mutations! {
     estimate_abandons_budget: feerates::close_below_an_overstated_estimate_pays_its_cap_at_once, "slot 1 has an HTLC";
     change_is_fee_output: device_rules::only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake, "the change pays another account";
     budget_feerate_cap: device_rules::only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake, "ClaimFee";
-}
-
-fn check_mutation(mutation: &str, test_name: &str, expected_message: &str) {
-    let test_name = format!("hostile_node::budget_claims::{test_name}");
-    let outcome = (Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap())
-        .run_test("system", &test_name, mutation)
-        .unwrap_or_else(|error| panic!("{error}"));
-    println!("{}", outcome.output);
-    assert!(!outcome.is_passed, "{test_name} passes with {mutation}");
-    assert!(
-        outcome.output.contains(expected_message),
-        "expected {expected_message:?}"
-    );
 }

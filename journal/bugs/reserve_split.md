@@ -6,7 +6,7 @@
 
 **Cause.** An unconfirmed fee holds its whole input, and devices signed a split only as part of a claim.
 
-**Fix.** A watchtower [splits](../../docs/on-chain.md#splits) large outputs in advance. Claims of 1,000 vB whose cap is below the estimate leave half of a split reserve, also in their last blocks.
+**Fix.** A watchtower splits large outputs in advance. Claims of 1,000 vB whose cap is below the estimate leave half of a split reserve, also in their last blocks.
 
 **Cost.** About 1,060 vB for each large deposit; `LnquorumFeeReserveLow` therefore fires below 95% of the limit. Under an overstated estimate, an honest capped claim no longer gets the other half.
 While a split is unconfirmed, `propose` omits its input, and a close without a deadline can wait for it. [Later](split_before_close.md) [fixes](pending_split_blocks_claims.md) cover small reserves, full tables and stalled splits.

@@ -110,6 +110,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [100,000 seeds on 0.4.0](seed-sweep.md)
 - [Attacks by a hostile node](hostile-node.md)
 - [The promise check on separate machines](promise-check.md)
+- [The load check](load-check.md)
 - [Races in the process tests](test-races.md)
 - [The manual, followed on separate machines](runbook-check.md)
 - [A fixture that can be resumed](stored-fixture.md)

@@ -57,6 +57,8 @@ Core skips the peers that it has already told, so an announcement reaches only n
 ## Wrong guesses
 
 - That a tracked withdrawal should lease its inputs, as a funding does. A claim with a deadline could then not take them.
+- That a check at each block suffices. A `channel open` before the next block took an evicted withdrawal's input, so it was never paid. Withdrawals are now checked before a funding's inputs are selected
+  (`onchain/funding_cancels_evicted_withdrawal`, `gateway/evicted_withdrawal_frees_its_input`).
 - That the node never announced a reorganized mutual close. Its task resumes and does, so the first version of that case passed on the old programs. A watchtower did not.
 - Three cases used an eviction to free a transaction's inputs, and failed because the tracker restored it. They now restart the node after the eviction.
 

@@ -119,6 +119,7 @@ impl Wallet {
         let max_fee_sat = limits
             .max_funding_fee_sat
             .saturating_mul(output_count as u64);
+        self.restore_withdrawals().await;
         let mut lease = self.coins.lease_inputs([]);
         let fee_sat = self
             .select_inputs(&mut lease, required_sat, output_count + 1, max_fee_sat)

@@ -46,6 +46,12 @@ impl Wallet {
         TrackedSpend::new(transaction, ConflictPolicy::Yield, Arc::new(owner))
     }
 
+    /// Returns the evicted withdrawals to the mempool now. Call it before the selection of a funding's
+    /// inputs, which would otherwise take theirs. One that the ledger rejects blocks no funding.
+    pub async fn restore_withdrawals(&self) {
+        self.tracker.check_spends(Withdrawal::LOCK_TIMES).await;
+    }
+
     /// Looks for untracked withdrawals in the mempool at each block, until the future is dropped.
     /// They are from before a restart, or from a command that has exited.
     pub(super) async fn adopt_withdrawals(&self, role: Role) {

@@ -19,6 +19,8 @@ def check_withdrawal(cluster, is_control):
     transaction = cluster.call_ledger("getrawtransaction", txid)
     if not is_control:
         cluster.call_ledger("simevict", txid)
+        # A running node would restore the withdrawal.
+        cluster.restart_node()
         funding_txid = start_funding(cluster, 1_000_000).peer.funding_txid[::-1].hex()
         cluster.kill_participant("node")
         cluster.call_ledger("simevict", funding_txid)

@@ -36,7 +36,7 @@ the deadlines, the gateway, lost disks and the upgrade. They found what the mode
 
 - The first expiry comes from the channels' states, so a receipt cannot misstate it.
 - A receipt names its sender's key, so a watchtower can still decrypt it after the node's key is replaced.
-- A receipt stays until each part has left its channel, or has been expired for 144 blocks. A refusal always reads the records first, so a removed receipt changes no answer.
+- A receipt stays until an update quorum has its preimage. The design kept it until each part had ended, which [let a payer fill the table](bugs/receipt_check.md). A refusal always reads the records first, so a removed receipt changes no answer.
 - The store of the certificate, the read of the records and the poll of the ledger's tip run concurrently.
 - A receipt of format 4 or 5 that the node cannot decrypt still holds its parts if K voters report it.
 - An invoice whose receipt was never published takes no second payment.

@@ -213,7 +213,7 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
         slot: state.slot,
         htlc_id: htlc.id,
     };
-    let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
+    let height = get_height(node);
     let reject_part = || {
         fail_part(
             node,
@@ -239,14 +239,12 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
             let total_msat = amounts_msat.fold(htlc.amount_msat, u64::saturating_add);
             let max_total_msat = entry.amount_msat.saturating_mul(MAX_OVERPAYMENT_FACTOR);
             if parts.len() >= MAX_RECEIPT_PART_COUNT
-                || htlc.cltv_expiry.saturating_sub(height)
-                    < node.client.get_min_part_expiry_blocks()
                 || (entry.amount_msat > 0 && total_msat > max_total_msat)
             {
                 return reject_part();
             }
-            if is_unclaimable(node, source) {
-                return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
+            if is_near_expiry(node, htlc, height) || is_unclaimable(node, source) {
+                return refuse_part(node, source, &TEMPORARY_NODE_FAILURE);
             }
             parts.push((source, htlc.amount_msat));
             if total_msat < entry.amount_msat {
@@ -306,7 +304,11 @@ async fn settle_invoice(
         }
     }
     if !is_settled {
-        (sources.iter()).for_each(|&source| fail_part(&node, source, &MPP_TIMEOUT));
+        let reason = match sources.len() {
+            1 => TEMPORARY_NODE_FAILURE,
+            _ => MPP_TIMEOUT,
+        };
+        (sources.iter()).for_each(|&source| refuse_part(&node, source, &reason));
     }
 }
 
@@ -395,6 +397,27 @@ async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
             return fail_part(&node, source, &MPP_TIMEOUT);
         }
     }
+}
+
+fn get_height(node: &Node) -> u32 {
+    node.raise_to_voter_height(node.follower.get_height().unwrap_or(0))
+}
+
+fn is_near_expiry(node: &Node, htlc: &Htlc, height: u32) -> bool {
+    htlc.cltv_expiry.saturating_sub(height) < node.client.get_min_part_expiry_blocks()
+}
+
+/// Fails the HTLC `source` with `reason`, unless its expiry is too near, for which BOLT 4 requires
+/// `incorrect_or_unknown_payment_details`.
+fn refuse_part(node: &Arc<Node>, source: Source, reason: &[u8]) {
+    let height = get_height(node);
+    let reason = match node.client.find_part(source) {
+        Some(live) if is_near_expiry(node, &live.htlc, height) => {
+            &build_incorrect_payment_reason(live.htlc.amount_msat, height)
+        }
+        _ => reason,
+    };
+    fail_part(node, source, reason);
 }
 
 /// Fails the HTLC `source` once it has no hold, unless it is paid by then.

@@ -132,13 +132,14 @@ impl PaymentReceiver {
                 "the ledger view is not current",
             ));
         }
-        if self
-            .check_parts(parts, host)
-            .is_err_and(|error| error.is_retryable())
-        {
-            self.client.wait_for_allowances(parts).await;
+        // A check reports the refusal of a budget only once, and the next one requests it again.
+        match self.check_parts(parts, host) {
+            Err(error) if error.is_retryable() => {
+                self.client.wait_for_allowances(parts).await;
+                self.check_parts(parts, host)?;
+            }
+            result => result?,
         }
-        self.check_parts(parts, host)?;
         let (receipt, mut result) = (self.encrypt_receipt(preimage, parts), Ok(()));
         self.state.send_modify(|state| {
             let added = Vec::from_iter(state.queued.iter().chain([&receipt]).cloned());

@@ -1,9 +1,9 @@
-//! The task that certifies the queued receipts and removes the ended ones, one step at a time.
+//! The task that certifies the queued receipts and removes the paid and the ended ones, one step at a time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lnquorum_protocol::{Operation, PAYMENT_SLOT, ReceiptUpdate};
+use lnquorum_protocol::{Operation, PAYMENT_SLOT, PartStatus, ReceiptUpdate};
 use tokio::time::{sleep, timeout};
 
 use super::{PaymentReceiver, ReceiverState};
@@ -58,10 +58,14 @@ impl PaymentReceiver {
         state.holds.reconcile_parts(&listed, &queued.collect());
     }
 
+    /// Removes each receipt whose parts are paid or have ended. The records of a paid one replace it, so a
+    /// payer that keeps its parts alive cannot fill the table.
     fn plan_removals(&self) -> ReceiptUpdate {
         let (receipts, height) = (self.client.get_receipts(), self.client.get_highest_height());
+        let is_paid = |part| self.state.borrow().holds.get_status(part) == Some(PartStatus::Paid);
         let ended = (receipts.iter()).filter(|receipt| {
-            (receipt.parts.iter()).all(|&part| self.has_ended(part, height.unwrap_or(0)))
+            (receipt.parts.iter())
+                .all(|&part| is_paid(part) || self.has_ended(part, height.unwrap_or(0)))
         });
         ReceiptUpdate {
             removed: ended

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::amendments::replace_node_key;
 use crate::channel::TestChannel;
-use crate::cluster::{HEIGHT, TestCluster, TestLedger};
+use crate::cluster::{HEIGHT, TestCluster, TestLedger, wait_until};
 use crate::preimages::{
     PREIMAGE, RECORD, commit_htlc, restart_voters, start_with_htlc, write_to_voters,
 };
@@ -37,10 +37,19 @@ struct Payment {
 
 /// Collects the parts that a process claims and fulfills.
 #[derive(Default)]
-struct TestHost {
+pub struct TestHost {
     ledger: Arc<TestLedger>,
     claimed: Mutex<BTreeSet<Source>>,
     fulfilled: Mutex<BTreeSet<Source>>,
+}
+
+impl TestHost {
+    pub fn new(cluster: &TestCluster) -> Self {
+        Self {
+            ledger: cluster.ledger.clone(),
+            ..Self::default()
+        }
+    }
 }
 
 impl PaymentHost for TestHost {
@@ -70,7 +79,7 @@ impl NodeProcess {
     async fn start(client: &Client, payment: &Payment) -> Self {
         let (receiver, host) = (
             Arc::new(PaymentReceiver::new(client.clone())),
-            Arc::new(payment.create_host()),
+            Arc::new(TestHost::new(&payment.cluster)),
         );
         let task = tokio::spawn({
             let (receiver, host) = (receiver.clone(), host.clone());
@@ -191,16 +200,12 @@ impl Payment {
         voters.for_each(|voter| self.cluster.lock_host(voter).drops_requests = is_dropping);
     }
 
-    fn create_host(&self) -> TestHost {
-        TestHost {
-            ledger: self.cluster.ledger.clone(),
-            ..TestHost::default()
-        }
-    }
-
     /// Returns the number of parts that a new watchtower claims after one pass.
     async fn run_watchtower_pass(&self) -> usize {
-        let (watchtower, host) = (self.cluster.start_watchtower().await, self.create_host());
+        let (watchtower, host) = (
+            self.cluster.start_watchtower().await,
+            TestHost::new(&self.cluster),
+        );
         watchtower.list_records().await.unwrap();
         watchtower.publish_receipts(&host).await.unwrap();
         host.claimed.into_inner().len()
@@ -559,19 +564,53 @@ async fn two_lying_voters_and_a_stopped_one_cannot_hide_the_receipt_of_a_replace
 }
 
 #[tokio::test(start_paused = true)]
-async fn receipt_survives_rolling_wipes_and_is_removed_once_its_parts_have_ended() {
+async fn receipt_survives_rolling_wipes() {
     let payment = Payment::start_with_receipt().await;
     restart_voters(&payment.cluster, payment.get_client(), false).await;
     assert_eq!(payment.run_watchtower_pass().await, 2);
+}
+
+/// Two voters lack the records, and two others hide them from the successor.
+#[tokio::test(start_paused = true)]
+async fn receipt_is_removed_only_once_an_update_quorum_has_the_records_that_replace_it() {
+    let payment = Payment::start_with_receipt().await;
+    payment.set_dropping(5..7, true);
+    payment.cluster.set_hook(4, |request, response| {
+        (!matches!(request, Request::RecordPaymentPreimage { .. })).then_some(response)
+    });
+    let node = NodeProcess::start(payment.get_client(), &payment).await;
+    assert!(!payment.get_client().get_receipts().is_empty());
+    payment.cluster.lock_host(4).hook = None;
+    wait_until(|| payment.get_client().get_receipts().is_empty()).await;
+    let paid = [Some(PartStatus::Paid); 2];
+    assert_eq!(node.try_failures(&payment.parts), paid);
+
+    drop(node);
+    payment.get_client().shut_down().await;
+    payment.set_dropping(5..7, false);
+    for voter in 0..2 {
+        payment.cluster.set_hook(voter, |_, mut response| {
+            if let Response::Preimages(reports) = &mut response {
+                (reports.iter_mut()).for_each(|report| report.preimages.clear());
+            }
+            Some(response)
+        });
+    }
+    let node =
+        NodeProcess::start(&payment.cluster.start_node(&Arc::default()).await, &payment).await;
+    assert_eq!(node.try_failures(&payment.parts), paid);
+    assert_eq!(node.count_fulfilled(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpublished_receipt_is_removed_once_its_parts_have_ended() {
+    let payment = Payment::start_with_receipt().await;
+    payment.mine_until(EXPIRY_BLOCKS[1] - 1).await;
     let _node = NodeProcess::start(payment.get_client(), &payment).await;
     for channel in &payment.channels {
         assert!(!payment.get_client().get_receipts().is_empty());
         channel.revoke_local().await.unwrap();
-        let (htlc_id, preimage) = (0, PREIMAGE);
-        (channel
-            .sign_remote(vec![Update::Fulfill { htlc_id, preimage }])
-            .await)
-            .unwrap();
+        (channel.sign_remote(vec![Update::Fail { htlc_id: 0 }]).await).unwrap();
         channel.store_secret_and_hold().await;
         channel.revoke_local().await.unwrap();
         sleep(Duration::from_secs(5)).await;

@@ -2,12 +2,15 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use lnquorum_client::{PaymentReceiver, PaymentVerdict};
 use lnquorum_protocol::{
     HtlcRouting, Missing, PAYMENT_SLOT, Refusal, Request, Response, Rule, VoterIndex,
+    WatchtowerPass,
 };
 
 use super::*;
 use crate::cluster::measure;
+use crate::receipts::TestHost;
 
 fn count_admission_queries(cluster: &TestCluster, voter: VoterIndex) -> Arc<AtomicUsize> {
     let query_count = Arc::new(AtomicUsize::new(0));
@@ -218,4 +221,30 @@ async fn received_part_is_backed_only_once_an_update_quorum_has_its_admitted_bud
         .await
         .unwrap();
     fixture.assert_outputs_are_free().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_whose_budget_gets_no_statements_is_refused_by_its_first_call() {
+    let fixture = Fixture::start().await;
+    (0..3).for_each(|voter| withhold_statements(&fixture.cluster, voter, fixture.outgoing.slot));
+    let (Forward { source, .. }, _) = fixture.build_hold(AMOUNT_SAT);
+    let update = build_add(AMOUNT_SAT * 1000, INCOMING_EXPIRY, ());
+    receive_update(&fixture.incoming, update).await;
+    let watchtower = fixture.cluster.start_watchtower().await;
+    watchtower.report_watchtower_pass(WatchtowerPass {
+        height: HEIGHT,
+        completed_at_ms: watchtower.get_time().as_millis() as u64,
+        failing_channel_count: 0,
+    });
+    wait_until(|| fixture.get_client().check_watchtowers().is_ok()).await;
+    let receiver = PaymentReceiver::new(fixture.get_client().clone());
+    let (host, parts) = (&TestHost::new(&fixture.cluster), [source]);
+    let verdict = tokio::select! {
+        verdict = receiver.settle_payment(PREIMAGE, &parts, host) => verdict,
+        () = receiver.run(host) => panic!("the client is fenced"),
+    };
+    let Ok(PaymentVerdict::Refused(error)) = verdict else {
+        panic!("expected a refusal, got {verdict:?}")
+    };
+    assert_refused(Err(error), "statements");
 }

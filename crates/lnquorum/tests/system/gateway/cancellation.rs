@@ -9,7 +9,7 @@ use proto::event::Kind;
 use tokio::time::timeout;
 
 use super::events::{EVENT_TIMEOUT, follow_events};
-use super::fixture::DeviceLinks;
+use super::fixture::VoterLinks;
 use super::*;
 use crate::node::fixture::wait_until;
 
@@ -29,7 +29,7 @@ enum Interruption {
 }
 
 /// Gives every quorum a round trip of [`ROUND_TRIP`].
-pub async fn delay_quorum(fixture: &mut Fixture) -> DeviceLinks {
+pub async fn delay_quorum(fixture: &mut Fixture) -> VoterLinks {
     let links = fixture.shape_device_links().await;
     links.set_conditions(LinkConditions {
         round_trip: ROUND_TRIP,
@@ -80,7 +80,9 @@ async fn prepare_last_revocation(
 /// Interrupts the call that settles an HTLC, and mines to its deadline without another call on the slot.
 async fn assert_settled_htlcs_close_no_channel(interruption: Interruption) {
     let mut fixture = Fixture::start_with_channel().await;
-    let (links, slot) = (fixture.shape_device_links().await, fixture.slot);
+    // K devices stay reachable. A revocation is proposed only with its next point, which the gateway fetches
+    // again if a device has connected since the first fetch, as after a restart.
+    let (links, slot) = (fixture.shape_links([0, 5, 6]).await, fixture.slot);
     for htlc_id in 0..HTLC_COUNT {
         let height = fixture.ledger.mine(1).await.unwrap();
         let cltv_expiry = height + 60;

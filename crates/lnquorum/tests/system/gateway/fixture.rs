@@ -29,10 +29,10 @@ pub struct Fixture {
     _directory: tempfile::TempDir,
 }
 
-/// The gateway's links to three devices, one of which is in every quorum.
-pub struct DeviceLinks([ShapedLink; 3]);
+/// The gateway's links to three voters, one of which is in every quorum.
+pub struct VoterLinks([ShapedLink; 3]);
 
-impl DeviceLinks {
+impl VoterLinks {
     pub fn set_conditions(&self, conditions: LinkConditions) {
         for link in &self.0 {
             link.set_conditions(conditions);
@@ -135,15 +135,20 @@ impl Fixture {
     }
 
     /// Restarts the gateway with relays in its links to three devices.
-    pub async fn shape_device_links(&mut self) -> DeviceLinks {
-        let links = [0, 1, 2].map(|voter| {
+    pub async fn shape_device_links(&mut self) -> VoterLinks {
+        self.shape_links([0, 1, 2]).await
+    }
+
+    /// Restarts the gateway with relays in its links to `voters`.
+    pub async fn shape_links(&mut self, voters: [u8; 3]) -> VoterLinks {
+        let links = voters.map(|voter| {
             let address = self.cluster.get_voter_address(voter);
             let link = ShapedLink::start(address, LinkConditions::default(), 0).unwrap();
             (self.cluster.set_dial_address(voter, link.get_address())).unwrap();
             link
         });
         self.restart_gateway(true).await;
-        DeviceLinks(links)
+        VoterLinks(links)
     }
 
     pub async fn stop_gateway(&mut self) {

@@ -1,0 +1,24 @@
+# A check of the certified receipts
+
+**Found by** a model that did not write [the receipts](../receipts.md), by reading and on the real programs.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After 762 payments of 1 sat on channels that then closed, every payment was refused, also after a restart. | A receipt stayed until 144 blocks after its parts' expiries, which the payer chooses. | It is removed once an update quorum has the preimage for all parts. Every reader already trusts those records alone. | `gateway/paid_receipts_fill_table`; `receipt_is_removed_only_once_an_update_quorum_has_the_records_that_replace_it` |
+| If voters withheld a budget's statements, `SettlePayment` returned `UNAVAILABLE` at each prompt repetition, and the node held the parts for 60 s. | A check reports a budget's refusal once. The decision discarded that check's result, and the next check requested the budget again. | The decision keeps the result. | `payment_whose_budget_gets_no_statements_is_refused_by_its_first_call` |
+| A payment that was too near its expiry only at the decision failed with `mpp_timeout`. | Only the arrival of a part chose a failure code. | The refusal chooses it too. | `node/late_block_misreports_near_expiry` |
+
+**A wrong guess.** A watchtower that returns after a recovery has read the preimages seemed able to publish a receipt, and then claim only the part that the payer closes.
+It published nothing: with merged steps, frozen devices refuse its certificate. By reading, they otherwise still vote on its closes.
+
+## A race in a test
+
+`htlc_that_is_settled_after_a_restart_closes_no_channel` waited for a pending revocation that was never proposed, in about 1 of 10 runs under load. It cut the links to three of five devices.
+The gateway fetches a point again if a device has connected since the first fetch, as after a restart, and two devices cannot give one. With one link delayed past the restart, the test failed in 2 of 2 runs.
+It now cuts one device and both witnesses, which leaves no update quorum either, and passed with that delay.
+
+## Open, without a loss
+
+- While devices are frozen, each pass of a watchtower waits one request timeout for an unpublished receipt.
+- A hostile node can fill the table with receipts that nobody can decrypt. They stay until their parts end, and it chooses their expiries. By reading only.
+- A part below 6,000 sat has no highest expiry, so on a closed channel it counts against `max_unbudgeted_sat` for as long as its payer chooses. By reading only.

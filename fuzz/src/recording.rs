@@ -22,6 +22,9 @@ pub const EPOCH: Epoch = Epoch {
     process_id: [0; 32],
 };
 
+/// The first forward needs budgets, and the second does not.
+const AMOUNTS_MSAT: [u64; 2] = [6_000_000, 5_000_000];
+
 pub struct Recording {
     pub cluster: InProcessCluster,
     /// What device 0 was asked, and what it answered.
@@ -57,6 +60,7 @@ fn close_after_split_vote(channel: &mut ScriptedChannel, node: &mut Coordinator)
     let entries = node.enter_ballot(SLOT, &[]).unwrap();
     let ballot = entries[0].statement.ballot;
     let lock = node.prepare_ballot(ballot, &proposal, entries).unwrap();
+    node.record_close(SLOT).unwrap();
     let certificate = node.commit_ballot(&lock).unwrap();
     node.sign_close(&certificate).unwrap();
 }
@@ -72,19 +76,25 @@ fn open_and_forward(
     cluster.ledger.mine(3);
     for id in 0..2 {
         channel
-            .receive_updates(node, vec![build_add(id, 5_000_000, 400, ())])
+            .receive_updates(
+                node,
+                vec![build_add(id, AMOUNTS_MSAT[id as usize], 400, ())],
+            )
             .unwrap();
         let route = Route {
             slot,
             ticket: id,
-            amount_msat: 5_000_000,
+            amount_msat: AMOUNTS_MSAT[id as usize],
             cltv_expiry: 300,
         };
         node.submit(slot, vec![Operation::RouteHtlc { htlc_id: id, route }])
             .unwrap();
         let backing = Backing::Forward(Source { slot, htlc_id: id });
         channel
-            .send_updates(node, vec![build_add(id, 5_000_000, 300, (id, backing))])
+            .send_updates(
+                node,
+                vec![build_add(id, AMOUNTS_MSAT[id as usize], 300, (id, backing))],
+            )
             .unwrap();
     }
     let updates = vec![
@@ -95,6 +105,7 @@ fn open_and_forward(
         Update::Fail { htlc_id: 1 },
     ];
     channel.receive_updates(node, updates).unwrap();
+    node.end_obsolete_budgets();
     channel
 }
 
@@ -156,6 +167,7 @@ fn send_queries(node: &mut Coordinator) {
         Request::GetStepCounts { first_slot },
         Request::GetStatus,
         Request::GetOverview,
+        Request::GetFreeFeeOutputs,
         Request::History(HistoryRequest::ReadRange { slot, range }),
         Request::History(HistoryRequest::ReadHtlcs { slot, end: 2 }),
         Request::History(HistoryRequest::ListGaps { first_slot }),

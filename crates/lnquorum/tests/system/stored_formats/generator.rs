@@ -9,6 +9,8 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::Client;
 use lnquorum_node::control::Invoice;
+use lnquorum_protocol::Cluster;
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_storage::SECRETS_PER_PAGE;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, LocalRotation, Process};
@@ -35,6 +37,9 @@ const LIFETIME_S: u64 = 10;
 const EARNED_FEE_MSAT: u64 = 4_000;
 /// Each of the two parts of the invoice with the pending receipt.
 const PART_MSAT: u64 = 7_000_000;
+/// No watchtower runs during the traffic, so the generator pays the fee outputs itself.
+const FEE_OUTPUT_COUNT: u64 = 64;
+const FEE_OUTPUT_SAT: u64 = 8_000;
 const VOTER_NAMES: [&str; 4] = ["device0", "device1", "device2", "witness0"];
 
 #[tokio::test]
@@ -309,13 +314,30 @@ fn approve_proposal(directory: &Path, arguments: &str, file: &str) {
 async fn fund_accounts(fixture: &Fixture, directory: &Path) {
     let address = run_command(directory, "wallet address --dir device0 --fee-reserve");
     let address = address.trim().parse::<Address<_>>().unwrap();
-    let deposit = TxOut {
-        value: Amount::from_sat(FEE_RESERVE_SAT / 2),
+    let pool_output = TxOut {
+        value: Amount::from_sat((FEE_RESERVE_SAT - FEE_OUTPUT_COUNT * FEE_OUTPUT_SAT) / 2),
         script_pubkey: address.assume_checked().script_pubkey(),
     };
-    // The watchtower's attempt to close `RETIRED_SLOT` can occupy one output.
-    let deposits = [deposit.clone(), deposit];
+    let manifest = fixture
+        .cluster
+        .load_coordinator(Name::Node)
+        .unwrap()
+        .manifest;
+    let fee_output = TxOut {
+        value: Amount::from_sat(FEE_OUTPUT_SAT),
+        script_pubkey: (Cluster::new(manifest)
+            .unwrap()
+            .get_script(Account::FeeOutput))
+        .clone(),
+    };
+    // The watchtower's attempt to close `RETIRED_SLOT` can occupy one output of the pool.
+    let deposits = [
+        vec![pool_output; 2],
+        vec![fee_output; FEE_OUTPUT_COUNT as usize],
+    ]
+    .concat();
     fixture.ledger.fund(&deposits).await.unwrap();
+    fixture.ledger.mine(3).await.unwrap();
     for amount_sat in DEPOSITS_SAT {
         fixture.deposit_to_wallet(amount_sat).await;
     }

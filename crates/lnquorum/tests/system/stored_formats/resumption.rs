@@ -73,6 +73,7 @@ define_tests!(format_2, 2);
 define_tests!(format_3, 3);
 define_tests!(format_4, 4);
 define_tests!(format_5, 5);
+define_tests!(format_6, 6);
 
 #[tokio::test]
 async fn rotated_cluster_of_format_4_resumes() {
@@ -82,6 +83,25 @@ async fn rotated_cluster_of_format_4_resumes() {
 #[tokio::test]
 async fn rotated_cluster_of_format_5_resumes() {
     resume_running_cluster(5, ROTATED_DIRECTORY, false).await;
+}
+
+#[tokio::test]
+async fn rotated_cluster_of_format_6_resumes() {
+    resume_running_cluster(6, ROTATED_DIRECTORY, false).await;
+}
+
+#[test]
+fn states_of_format_6_have_admitted_budgets_and_a_plan() {
+    let (expected, (store, _copy)) = (read_expected(6), open_store(6, "device1"));
+    let records = list_records(&store).into_iter();
+    let states = BTreeMap::from_iter(
+        (records.filter_map(|record| record.into_slot_parts().0))
+            .map(|certified| (certified.state.slot, certified.state.clone())),
+    );
+    assert!(states[&PAYMENT_SLOT].fee_output_plan.is_some());
+    let budgets = states[&expected.incoming.slot].budgets.iter();
+    let outgoing = budgets.filter(|budget| budget.is_admitted && budget.get_route().is_some());
+    assert!(outgoing.count() >= 3);
 }
 
 #[test]
@@ -363,16 +383,18 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
         resolution: Resolution::Fulfill,
     };
     fixture.send_action(fixture.outgoing, action).await;
-    // The offered forwards end although no fee output exists yet. The one without a route is refused.
+    // Before format 6, the offered forwards end although no fee output exists yet, and the one without a
+    // route is refused.
     let [offered_id, unrouted_id] = expected.unsent_payment_ids;
     let mut payment_ids = vec![offered_id, expected.held_payment_id];
+    payment_ids.extend((format >= 6).then_some(unrouted_id));
     for &payment_id in &payment_ids {
         assert_fulfilled(&fixture, payment_id).await;
     }
-    assert_eq!(
-        fixture.wait_for_outcome(unrouted_id).await,
-        HtlcChange::Failed
-    );
+    if format < 6 {
+        let outcome = fixture.wait_for_outcome(unrouted_id).await;
+        assert_eq!(outcome, HtlcChange::Failed);
+    }
     wait_for_budgets(&fixture).await;
     // The peers check each secret against its point, so these cover the stored share points.
     for _ in 0..3 {

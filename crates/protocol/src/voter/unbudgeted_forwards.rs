@@ -3,7 +3,7 @@
 //! No table orders them, so each device counts for itself. A signature needs one honest device, and a
 //! hostile node can therefore have N-K+1 times [`crate::Limits::max_unbudgeted_sat`] in flight.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Htlc, Side};
@@ -26,6 +26,64 @@ pub struct UnbudgetedForward {
     cltv_expiry: u32,
 }
 
+/// The forwards of all slots, with a running total, so that a signature reads no other slot's.
+#[derive(Debug, Default)]
+pub(super) struct UnbudgetedIndex {
+    slots: BTreeMap<Slot, UnbudgetedForwards>,
+    total_msat: u64,
+    /// The height of the last search for expired forwards.
+    pruned_height: Option<u32>,
+}
+
+impl UnbudgetedIndex {
+    pub fn find_slot(&self, slot: Slot) -> Option<&UnbudgetedForwards> {
+        self.slots.get(&slot)
+    }
+
+    /// Counts `forward` for the incoming HTLC `htlc_id` of `slot`, unless a larger one counts.
+    pub fn insert_forward(&mut self, slot: Slot, htlc_id: u64, forward: UnbudgetedForward) {
+        let forwards = self.slots.entry(slot).or_default();
+        let counted_msat = (forwards.get(&htlc_id)).map_or(0, |counted| counted.amount_msat);
+        if forward.amount_msat >= counted_msat {
+            self.total_msat += forward.amount_msat - counted_msat;
+            forwards.insert(htlc_id, forward);
+        }
+    }
+
+    /// Removes the forwards of `slot` that match `has_ended`, and adds its key to `dirty_keys` if any does.
+    fn remove_forwards(
+        &mut self,
+        slot: Slot,
+        dirty_keys: &mut BTreeSet<RecordKey>,
+        has_ended: impl Fn(u64, &UnbudgetedForward) -> bool,
+    ) {
+        let Some(forwards) = self.slots.get_mut(&slot) else {
+            return;
+        };
+        for (_, forward) in forwards.extract_if(.., |&htlc_id, item| has_ended(htlc_id, item)) {
+            self.total_msat -= forward.amount_msat;
+            dirty_keys.insert(RecordKey::UnbudgetedForwards(slot));
+        }
+        if forwards.is_empty() {
+            self.slots.remove(&slot);
+        }
+    }
+
+    /// Removes the forwards that no longer count at `height`, once per height.
+    fn remove_expired(&mut self, height: u32, dirty_keys: &mut BTreeSet<RecordKey>) {
+        if self.pruned_height.replace(height) == Some(height) {
+            return;
+        }
+        let is_expired = |forward: &UnbudgetedForward| {
+            height >= forward.cltv_expiry.saturating_add(UNBUDGETED_EXPIRY_BLOCKS)
+        };
+        let slots = (self.slots.iter()).filter(|(_, forwards)| forwards.values().any(is_expired));
+        for slot in Vec::from_iter(slots.map(|(&slot, _)| slot)) {
+            self.remove_forwards(slot, dirty_keys, |_, forward| is_expired(forward));
+        }
+    }
+}
+
 impl Voter {
     /// Counts the newly offered small forwards of `state`, or refuses them all. The peer can publish a
     /// commitment that `is_signed` already, so that one is only counted.
@@ -41,10 +99,11 @@ impl Voter {
             return Ok(());
         }
         let height = (validation_context.ledger.get_height()).ok_or(Missing::Ledger)?;
-        let mut records = self.records.lock();
-        let mut total_msat = records.compute_unbudgeted_msat(height);
+        let records = &mut *self.records.lock();
+        (records.unbudgeted_forwards).remove_expired(height, &mut records.dirty_keys);
+        let mut total_msat = records.unbudgeted_forwards.total_msat;
         for (live, slot, incoming) in forwards.iter().filter(|_| !is_signed) {
-            let counted = (records.unbudgeted_forwards.get(slot))
+            let counted = (records.unbudgeted_forwards.find_slot(*slot))
                 .and_then(|counted| counted.get(&incoming.id));
             let counted_msat = counted.map_or(0, |forward| forward.amount_msat);
             total_msat += live.htlc.amount_msat.saturating_sub(counted_msat);
@@ -64,12 +123,11 @@ impl Voter {
             check_limits().map_err(|refusal| refusal.attribute_to_htlc(live))?;
         }
         for (live, slot, incoming) in forwards {
-            let counted = records.unbudgeted_forwards.entry(slot).or_default();
-            let forward = counted.entry(incoming.id).or_insert(UnbudgetedForward {
-                amount_msat: 0,
+            let forward = UnbudgetedForward {
+                amount_msat: live.htlc.amount_msat,
                 cltv_expiry: incoming.cltv_expiry,
-            });
-            forward.amount_msat = forward.amount_msat.max(live.htlc.amount_msat);
+            };
+            (records.unbudgeted_forwards).insert_forward(slot, incoming.id, forward);
             (records.dirty_keys).insert(RecordKey::UnbudgetedForwards(slot));
             records.prune_unbudgeted_forwards(slot);
         }
@@ -80,34 +138,13 @@ impl Voter {
 impl Records {
     /// Drops the forwards whose incoming HTLC the certified state of `slot` shows as finished or barred.
     pub(super) fn prune_unbudgeted_forwards(&mut self, slot: Slot) {
-        if let Some(forwards) = self.unbudgeted_forwards.get_mut(&slot)
-            && let Some(certified) =
-                (self.slots.get(&slot)).and_then(|record| record.certified.as_ref())
+        if let Some(certified) =
+            (self.slots.get(&slot)).and_then(|record| record.certified.as_ref())
             && let Some(channel) = &certified.state.channel
         {
-            let previous_count = forwards.len();
-            forwards.retain(|&htlc_id, _| !channel.is_finished_or_barred(htlc_id));
-            if forwards.len() < previous_count {
-                self.dirty_keys.insert(RecordKey::UnbudgetedForwards(slot));
-            }
-            if forwards.is_empty() {
-                self.unbudgeted_forwards.remove(&slot);
-            }
+            let has_ended = |htlc_id, _: &_| channel.is_finished_or_barred(htlc_id);
+            (self.unbudgeted_forwards).remove_forwards(slot, &mut self.dirty_keys, has_ended);
         }
-    }
-
-    /// Drops the forwards that no longer count at `height`, and returns the total of the others.
-    fn compute_unbudgeted_msat(&mut self, height: u32) -> u64 {
-        self.unbudgeted_forwards.retain(|&slot, forwards| {
-            let previous_count = forwards.len();
-            forwards.retain(|_, forward| height < forward.cltv_expiry + UNBUDGETED_EXPIRY_BLOCKS);
-            if forwards.len() < previous_count {
-                self.dirty_keys.insert(RecordKey::UnbudgetedForwards(slot));
-            }
-            !forwards.is_empty()
-        });
-        let forwards = self.unbudgeted_forwards.values().flat_map(BTreeMap::values);
-        forwards.map(|forward| forward.amount_msat).sum()
     }
 }
 
@@ -132,4 +169,32 @@ fn list_unbudgeted_forwards<'a>(
         }
     }
     Ok(forwards)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn total_follows_insertions_removals_and_expiries() {
+        let (mut index, mut dirty_keys) = (UnbudgetedIndex::default(), BTreeSet::new());
+        for (slot, htlc_id, amount_msat) in
+            [(1, 0, 5), (1, 0, 7), (1, 0, 6), (1, 1, 20), (2, 0, 300)]
+        {
+            let cltv_expiry = 100 * slot;
+            let forward = UnbudgetedForward {
+                amount_msat,
+                cltv_expiry,
+            };
+            index.insert_forward(slot, htlc_id, forward);
+        }
+        index.remove_expired(99 + UNBUDGETED_EXPIRY_BLOCKS, &mut dirty_keys);
+        assert_eq!((index.total_msat, dirty_keys.len()), (327, 0));
+        index.remove_forwards(1, &mut dirty_keys, |htlc_id, _| htlc_id == 1);
+        assert_eq!((index.total_msat, dirty_keys.len()), (307, 1));
+        index.remove_expired(100 + UNBUDGETED_EXPIRY_BLOCKS, &mut dirty_keys);
+        assert_eq!((index.total_msat, index.find_slot(1)), (300, None));
+        index.remove_expired(200 + UNBUDGETED_EXPIRY_BLOCKS, &mut dirty_keys);
+        assert_eq!((index.total_msat, dirty_keys.len()), (0, 2));
+    }
 }

@@ -13,7 +13,7 @@ def check_payout_depth(cluster, is_control):
     def list_payout_txids():
         return set(re.findall(r"destination txid=(\w{64})", cluster.read_log("sweep")))
 
-    cluster.set_up(slot_pool_size=4)
+    cluster.set_up(slot_pool_size=4, limits="fee_reserve_sat = 0")
     cluster.start_all()
     require_true(wait_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
     for name in ["node", "watchtower", *cluster.voters[3:]]:
@@ -22,9 +22,7 @@ def check_payout_depth(cluster, is_control):
     approve_plan(cluster, (0, 1, 2))
     command = "recover sweep --dir rescue --plan plan.proposal --slot-count 100"
     cluster.start_process("sweep", command)
-    require_true(
-        wait_until(lambda: len(list_payout_txids()) == 3), "no payout of the wallet, the pool and the fee outputs"
-    )
+    require_true(wait_until(lambda: len(list_payout_txids()) == 2), "no payout of both accounts")
     cluster.mine_blocks(1)
     if not is_control:
         cluster.stop_process("sweep")

@@ -58,7 +58,7 @@ def check_plan(cluster, is_control):
 
     plan_command = f"recover plan --dir rescue --destination {DESTINATION} --yes --output plan.proposal"
     status, _, error = run_logged(cluster, plan_command)
-    reserve_sat = cluster.get_balance(cluster.reserve_address)
+    reserve_sat = cluster.get_reserve_balance()
 
     def mine_until_paid():
         cluster.mine_blocks(8, 8, 0)
@@ -69,7 +69,7 @@ def check_plan(cluster, is_control):
             cluster.check_command(f"approval approve --dir device{index} --yes plan.proposal")
         cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
         wait_until(mine_until_paid, 120, 0.3)
-    paid_sat, kept_sat = map(cluster.get_balance, (DESTINATION, cluster.reserve_address))
+    paid_sat, kept_sat = cluster.get_balance(DESTINATION), cluster.get_reserve_balance()
     # With --during-sweep, the first recovery has closed both channels.
     min_kept_sat = 0 if "--during-sweep" in sys.argv else reserve_sat - MAX_FEE_SAT
     return (

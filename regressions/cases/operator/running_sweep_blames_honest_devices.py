@@ -33,4 +33,4 @@ def check_fault_reports(cluster, is_control):
     return report_count == 0, "no report of a faulty voter", f"{report_count} reports"
 
 
-run_check(check_fault_reports)
+run_check(check_fault_reports, limits="fee_reserve_sat = 0")

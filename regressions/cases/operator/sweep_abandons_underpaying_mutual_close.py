@@ -9,7 +9,7 @@ import json
 from operator_harness import approve_plan, freeze_devices, mine_until_exit
 from rotation_harness import DESTINATION, Peers, require_true, run_scenario, wait_until
 
-DEVICE_INDEXES, MIN_PAYOUT_SAT = (0, 1, 2), 40_450_000
+DEVICE_INDEXES, MIN_PAYOUT_SAT = (0, 1, 2), 50_440_000
 
 
 def check_payout(cluster, is_control):

@@ -92,6 +92,8 @@ def check_rotations(cluster, is_control):
 
     for name, has_parent_manifest in [] if is_control else [("device0", True), ("device1", False)]:
         expected = f"the retired slots {expected_slots} and a forward after the replacement of {name}"
+        # Without witnesses, a step that is in flight when the device stops blocks the rotation.
+        cluster.wait_until_idle()
         try:
             slots = replace_device(cluster, name, has_parent_manifest)
         except HarnessError as error:

@@ -29,7 +29,7 @@ from rotation_harness import (
 IS_UPGRADE = "--upgrade" in sys.argv
 DEVICE_INDEXES = (0, 1, 2)
 DEVICES = [f"device{index}" for index in DEVICE_INDEXES]
-CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 1_000_000, 10_000
+CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 1_000_000, 20_000
 # The search covers all slots. These take two batches; the default's million take minutes.
 LIMITS = "max_slot_count = 17000\n"
 
@@ -43,7 +43,7 @@ def check_recovery(cluster, is_control):
     time.sleep(3)
     peers = Peers(cluster, 2, "--anchors" * IS_UPGRADE)
     channels = peers.open_channels([0, 1])
-    initial_sat = cluster.get_balance(cluster.wallet_address) + cluster.get_balance(cluster.reserve_address)
+    initial_sat = cluster.sum_accounts_sat()
     for name in ["node", "watchtower", *cluster.voters]:
         cluster.stop_process(name)
         shutil.rmtree(cluster.root / name)

@@ -666,3 +666,39 @@ async fn foreign_funding_outpoint_causes_no_long_search() {
         "{read_count} block reads for a foreign outpoint"
     );
 }
+
+/// An upgrade adds scripts. The blocks with an old close may be pruned by then.
+#[tokio::test(start_paused = true)]
+async fn added_script_is_scanned_and_keeps_the_stored_spends() {
+    let (test, directory) = (TestLedger::create(), tempfile::tempdir().unwrap());
+    let (spent_outpoint, spend) = test.confirm_old_spend(10);
+    let account_outpoint = test.confirm_output();
+    let mut config = build_stored_config(directory.path());
+    config.wallet_scripts = vec![ScriptBuf::new()];
+    let follower = test.start_follower(config.clone(), &[spent_outpoint]);
+    wait_until_synced(&follower).await;
+    follower.store_index().await.unwrap();
+    drop(follower);
+
+    test.ledger.set_behavior(Behavior {
+        prune_height: Some(test.ledger.get_height()),
+        ..Behavior::default()
+    });
+    let script = build_output().script_pubkey;
+    config.wallet_scripts.push(script.clone());
+    let follower = test.start_follower(config, &[spent_outpoint]);
+    wait_until_synced(&follower).await;
+    assert_spend(&follower, spent_outpoint, &spend);
+    let outputs = follower.list_unspent_outputs(&script);
+    assert!(
+        (outputs.iter()).any(|(input, depth)| (input.outpoint, *depth) == (account_outpoint, 1))
+    );
+
+    test.confirm_spend(account_outpoint);
+    test.ledger.mine(999);
+    wait_until_synced(&follower).await;
+    assert_eq!(
+        follower.get_account_spend_depth(&account_outpoint),
+        Some(1_000)
+    );
+}

@@ -420,3 +420,50 @@ async fn budgets_in_flight_stay_bound_after_a_move_of_the_table() {
     fixture.send_action(fixture.outgoing, action).await;
     fixture.check_forwarding().await;
 }
+
+/// The reserve starts with only outputs of 8,000 sat, of which a forward of 30,000 sat can use none.
+#[tokio::test]
+async fn refused_amount_gets_fee_outputs_within_the_total() {
+    const TOTAL_SAT: u64 = 400_000;
+    let configure = |options: &mut ClusterOptions| {
+        (options.limits.fee_reserve_sat, options.funds_fee_reserve) = (0, false)
+    };
+    let mut fixture = Fixture::start_with(configure, |_| {}).await;
+    fixture.cluster.kill(Process::Node);
+    let manifest = fixture
+        .cluster
+        .load_coordinator(Name::Node)
+        .unwrap()
+        .manifest;
+    let cluster = Cluster::new(manifest).unwrap();
+    let build_output = |account, value_sat| TxOut {
+        value: Amount::from_sat(value_sat),
+        script_pubkey: cluster.get_script(account).clone(),
+    };
+    let mut outputs = vec![build_output(Account::FeeOutput, 8_000); 50];
+    outputs.push(build_output(Account::FeeReserve, 40_000));
+    fixture.ledger.fund(&outputs).await.unwrap();
+    fixture.ledger.mine(3).await.unwrap();
+    let act = format!("limits fee_reserve_sat={TOTAL_SAT}");
+    amend_settings(fixture.cluster.directory(), "limits", &act);
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    fixture.start_node().await;
+    fixture.wait_for_settings_version(1).await;
+    fixture.wait_until_both_idle(0).await;
+    fixture.check_forwarding().await;
+
+    let run_large_forward = async || {
+        let mut payment = fixture.build_forward(Resolution::Fulfill).await;
+        payment.amount_msat = 3 * FORWARD_MSAT;
+        payment.forward.as_mut().unwrap().amount_msat = payment.amount_msat;
+        (fixture.wait_for_outcome(fixture.send_payment(payment).await)).await
+    };
+    assert_eq!(run_large_forward().await, HtlcChange::Failed);
+    wait_until("a fulfilled forward", async || {
+        fixture.ledger.mine(1).await.unwrap();
+        (run_large_forward().await == HtlcChange::Fulfilled).then_some(())
+    })
+    .await;
+    let script = cluster.get_script(Account::FeeOutput).clone();
+    assert_eq!(sum_balances_sat(&fixture, &[script]).await, TOTAL_SAT);
+}

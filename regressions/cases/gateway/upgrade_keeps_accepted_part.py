@@ -19,7 +19,6 @@ BUDGET_SAT = 256_000
 
 
 def check_budget(cluster, is_control):
-    cluster.call_ledger("simsetsplitrejection", False)
     cluster.start_gateway()
     channel = GatewayChannel(cluster)
     channel.commit_updates(PEER, build_addition(300_000_000, cluster.get_height() + 200))

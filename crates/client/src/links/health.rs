@@ -161,7 +161,12 @@ impl Client {
         }
     }
 
-    /// Returns the client's view of the cluster.
+    /// Returns [`Health::recent_refusals`].
+    pub fn list_recent_refusals(&self) -> Vec<HtlcRefusal> {
+        self.shared.activity.list_recent_refusals(Instant::now())
+    }
+
+    /// Returns the client's view of the cluster. It reads the state of every slot.
     pub fn get_health(&self) -> Health {
         let now = Instant::now();
         let slow_threshold = self
@@ -203,7 +208,7 @@ impl Client {
             disputes,
             free_slot_count,
             slot_pool_error,
-            recent_refusals: self.shared.activity.list_recent_refusals(now),
+            recent_refusals: self.list_recent_refusals(),
             lacks_budget_statements: self.lacks_budget_statements(),
             fee_reserve: self.with_validation_context(&self.get_settings(), |validation_context| {
                 validation_context.compute_reserve_usage(&states)

@@ -14,17 +14,16 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) async fn report_refusals(client: &Client) {
     loop {
         sleep(REPORT_INTERVAL).await;
-        let health = client.get_health();
-        let recent = (health.recent_refusals.into_iter())
+        let recent = (client.list_recent_refusals().into_iter())
             .filter(|refusal| refusal.get_scope() == RefusalScope::Limit);
         let current = [
             (client.check_allowance_slot().err()).map(|_| HtlcRefusal::UnreservedAllowanceSlot),
-            (health.lacks_budget_statements).then_some(HtlcRefusal::MissingStatements),
+            (client.lacks_budget_statements()).then_some(HtlcRefusal::MissingStatements),
         ];
         let mask = (recent.chain(current.into_iter().flatten()))
             .fold(0, |mask, refusal| mask | refusal.get_mask());
         if mask != 0 {
-            let voters = (0..).take(health.voters.len());
+            let voters = (0..).take(client.cluster().voters().len());
             let requests = voters.map(|voter| client.request(voter, Request::RecordRefusals(mask)));
             timeout(REPORT_INTERVAL, join_all(requests)).await.ok();
         }

@@ -440,6 +440,44 @@ async fn wallet_is_found_in_the_blocks_if_its_scan_fails_or_hangs() {
     }
 }
 
+/// A lying voter can name any outpoint.
+#[tokio::test(start_paused = true)]
+async fn import_during_the_wallet_scan_adds_only_confirmed_unspent_outputs_of_the_wallet() {
+    let test = TestLedger::create();
+    let outpoint = test.confirm_output();
+    let (spent_outpoint, spend) = test.confirm_old_spend(300);
+    test.ledger.set_behavior(Behavior {
+        prune_height: Some(test.ledger.mine(1)),
+        ..Behavior::default().with_error("scantxoutset", -8, "Scan already in progress")
+    });
+    let script = build_output().script_pubkey;
+    let config = FollowerConfig {
+        wallet_scripts: vec![script.clone()],
+        ..FollowerConfig::default()
+    };
+    let follower = test.start_follower(config, &[]);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(follower.get_balance_sat(&script), 0);
+    let outpoints = [
+        spent_outpoint,
+        OutPoint::new(spend.compute_txid(), 0),
+        OutPoint::new(outpoint.txid, u32::MAX),
+        OutPoint::null(),
+        test.ledger.fund(&[build_output()]).unwrap()[0],
+        outpoint,
+        outpoint,
+    ];
+    follower.import_wallet_outputs(&outpoints).await;
+    let value = build_output().value;
+    assert_eq!(follower.list_wallet_outputs(&script), [(outpoint, value)]);
+    assert_eq!(follower.get_balance_sat(&script), value.to_sat());
+    assert!(!follower.is_balance_known());
+
+    test.confirm_spend(outpoint);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(follower.get_unspent_output(&outpoint), None);
+}
+
 /// Confirms a chain of five spends, and returns the six outpoints.
 fn confirm_spend_chain(test: &TestLedger) -> Vec<OutPoint> {
     let mut outpoints = vec![test.confirm_output()];

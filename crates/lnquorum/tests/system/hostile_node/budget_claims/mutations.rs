@@ -16,7 +16,7 @@ macro_rules! define_mutations {
 }
 
 define_mutations! {
-    no_close_record: selection::budget_that_pays_for_the_peers_commitment_cannot_end, "unwrap_err";
+    no_close_record: selection::budget_that_pays_for_the_peers_commitment_cannot_end, "used ticket 0";
     no_pending_admission: selection::budget_whose_admission_has_a_hidden_certificate_pays, "slot 1 has an HTLC";
     unverified_admission: selection::pending_admission_counts_only_with_a_quorum_of_statements, "statement_count 4";
     unadmitted_budget_pays: selection::request_without_an_admission_pays_nothing, "is_none()";

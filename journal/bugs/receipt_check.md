@@ -22,3 +22,4 @@ It now cuts one device and both witnesses, which leaves no update quorum either,
 - While devices are frozen, each pass of a watchtower waits one request timeout for an unpublished receipt.
 - A hostile node can fill the table with receipts that nobody can decrypt. They stay until their parts end, and it chooses their expiries. By reading only.
 - A part below 6,000 sat has no highest expiry, so on a closed channel it counts against `max_unbudgeted_sat` for as long as its payer chooses. By reading only.
+- Format 5 recorded a preimage for one channel at a time. If its node crashed between those writes and never starts after the upgrade, a watchtower claims only the recorded parts, because only a node converts receipts. By reading only.

@@ -254,6 +254,11 @@ impl LocalCluster {
         )?)
     }
 
+    /// Replaces the program of the processes that start from now on, for example by an earlier release.
+    pub fn set_executable(&mut self, executable: PathBuf) {
+        self.options.executable = executable;
+    }
+
     /// Replaces the subcommand of later starts of `process`, as in `["sim-voter", "--flag"]`.
     /// A voter, the node and the watchtower also get `--dir` with their directory.
     pub fn set_command(

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, ScriptBuf, TxOut};
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_client::{Client, Health, VoterState};
+use lnquorum_client::{Client, VoterHealth, VoterState};
 use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_setup::Name;
@@ -88,8 +88,9 @@ pub async fn wait_for_all_voters(control: &ControlClient, ledger: &LedgerClient)
     let height = ledger.mine(0).await.unwrap();
     wait_until(&format!("all voters at height {height}"), async || {
         let info = control.get_info().await.ok()?;
-        let health: Health = serde_json::from_value(info.health).unwrap();
-        let are_voters_ready = health.voters.iter().all(|voter| {
+        let voters: Vec<VoterHealth> =
+            serde_json::from_value(info.health["voters"].clone()).unwrap();
+        let are_voters_ready = voters.iter().all(|voter| {
             matches!(voter.state, VoterState::Ready | VoterState::Slow)
                 && voter.ledger_height == Some(height)
         });

@@ -12,6 +12,7 @@ use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, HtlcChange, Payme
 
 use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_for_all_voters, wait_until};
 use super::payments::take_over_node;
+use crate::rotation::runbook::rotate_keys;
 
 /// Kills the node with two pending parts, and returns the preimage and those parts.
 async fn stop_with_two_parts() -> (Fixture, [u8; 32], Vec<Source>) {
@@ -143,6 +144,17 @@ async fn late_receipt_without_a_record_fails_each_part_one_block_before_its_expi
 #[tokio::test(flavor = "multi_thread")]
 async fn receipt_within_19_blocks_of_an_expiry_fulfills_all_parts() {
     let fixture = restart_with_receipt(false, 1).await;
+    assert_eq!(list_received_msat(&fixture).await, [FORWARD_MSAT; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unpublished_receipt_survives_a_rotation_that_replaces_two_devices() {
+    let (mut fixture, preimage, sources) = stop_with_two_parts().await;
+    certify_receipt(&mut fixture, preimage, &sources, false).await;
+    rotate_keys(&mut fixture.cluster, &[0, 1]);
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.cluster.start_all().unwrap();
+    fixture.start_node().await;
     assert_eq!(list_received_msat(&fixture).await, [FORWARD_MSAT; 2]);
 }
 

@@ -36,11 +36,11 @@ const LIFETIME_S: u64 = 10;
 /// The routing fee of each settled forward. It keeps the balances at whole satoshis.
 const EARNED_FEE_MSAT: u64 = 4_000;
 /// Each of the two parts of the invoice with the pending receipt.
-const PART_MSAT: u64 = 7_000_000;
+pub const PART_MSAT: u64 = 7_000_000;
 /// No watchtower runs during the traffic, so the generator pays the fee outputs itself.
 const FEE_OUTPUT_COUNT: u64 = 64;
 const FEE_OUTPUT_SAT: u64 = 8_000;
-const VOTER_NAMES: [&str; 4] = ["device0", "device1", "device2", "witness0"];
+pub const VOTER_NAMES: [&str; 4] = ["device0", "device1", "device2", "witness0"];
 
 #[tokio::test]
 #[ignore = "writes a new fixture; see docs/formats.md"]
@@ -364,7 +364,7 @@ async fn pay_under_daily_limit(fixture: &Fixture) -> [u8; 32] {
     payment_hash
 }
 
-async fn build_part(fixture: &Fixture, invoice: &Invoice) -> Payment {
+pub async fn build_part(fixture: &Fixture, invoice: &Invoice) -> Payment {
     Payment {
         payment_hash: Some(invoice.payment_hash),
         amount_msat: PART_MSAT,
@@ -398,7 +398,7 @@ async fn describe_channel(fixture: &Fixture, channel_id: ChannelId) -> ExpectedC
 }
 
 /// Takes the peers offline, and saves `channels`, which are by peer index.
-async fn save_channels(
+pub async fn save_channels(
     fixture: &Fixture,
     channels: &[(u32, ChannelId)],
 ) -> Vec<(u32, SavedChannel)> {

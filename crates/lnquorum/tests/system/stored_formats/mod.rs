@@ -3,6 +3,7 @@
 
 mod crashed_voter;
 mod generator;
+mod pending_receipt;
 mod resumption;
 mod snapshot;
 

@@ -217,11 +217,11 @@ fn devices_of_format_5_have_offers_a_receipt_wallet_fees_and_a_fee_lock() {
     );
 }
 
-fn get_path(format: u8, name: &str) -> PathBuf {
+pub fn get_path(format: u8, name: &str) -> PathBuf {
     Path::new(FIXTURE_DIRECTORY).join(format!("format-{format}/{name}"))
 }
 
-fn read_expected(format: u8) -> Expected {
+pub fn read_expected(format: u8) -> Expected {
     read_json(&get_path(format, EXPECTED_FILE))
 }
 
@@ -236,14 +236,14 @@ fn open_store(format: u8, name: &str) -> (Store, TempDir) {
     open_snapshot_store(format, RUNNING_DIRECTORY, name)
 }
 
-fn open_snapshot_store(format: u8, snapshot_name: &str, name: &str) -> (Store, TempDir) {
+pub fn open_snapshot_store(format: u8, snapshot_name: &str, name: &str) -> (Store, TempDir) {
     let (copy, source) = (TempDir::new().unwrap(), get_path(format, snapshot_name));
     let source = source.join(name).join(DATA_DIRECTORY).join(STORE_DIRECTORY);
     copy_directory(&source, copy.path()).unwrap();
     (Store::open(copy.path()).unwrap(), copy)
 }
 
-fn list_records(store: &Store) -> Vec<StoredRecord> {
+pub fn list_records(store: &Store) -> Vec<StoredRecord> {
     let mut records = Vec::new();
     let read_record = |_: &[u8], value: &[u8]| -> anyhow::Result<()> {
         records.push(StoredRecord::decode(value)?);

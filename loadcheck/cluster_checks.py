@@ -79,7 +79,7 @@ def check_rotations(record: Record, report: Report) -> None:
     reasons = "are in a ballot on slot", "have recorded the force close of slot"
     refused = {event["exchange"] for event in commands if any(reason in event["stderr"] for reason in reasons)}
     for event in commands:
-        if event["exchange"] not in refused or event["arguments"].split()[1] not in ("switch", "join", "drain"):
+        if event["exchange"] not in refused or event["arguments"].split()[1] not in ("switch", "drain"):
             context = event["arguments"], describe_command(event)
             report.require("each rotation command succeeds", event["status"] == 0, *context)
 

@@ -7,7 +7,7 @@ from channel_model import Htlc
 from cluster_checks import describe_command
 from node_checks import NodeChecks
 from options import NODE_DISK_CHANGES
-from record import PEER, Event, hash_bytes
+from record import PEER, BlockReader, Event, hash_bytes
 from report import TIMED
 
 PROBE_HASH = b"lnquorum probe without preimage."
@@ -80,6 +80,19 @@ def check_invoices(node: NodeChecks) -> None:
     node.report.figures["payments received, by parts"] = dict(part_counts)
 
 
+def list_displaced_withdrawals(node: NodeChecks) -> set[int]:
+    """Returns the amounts of evicted withdrawals that lost an input (docs/on-chain.md#unconfirmed-transactions)."""
+    evicted = (text for event in node.record.list_faults("eviction") for text in event["detail"])
+    destination, amounts_sat = node.ledger.scripts["destination"], set[int]()
+    for transaction in (BlockReader(bytes.fromhex(text)).read_transaction(0) for text in evicted):
+        payments = {output for output in transaction.outputs if output[1] == destination}
+        if any(
+            spend and payments.isdisjoint(spend.outputs) for spend in map(node.ledger.get_spend, transaction.outpoints)
+        ):
+            amounts_sat.update(value_sat for value_sat, _ in payments)
+    return amounts_sat
+
+
 def check_wallet_commands(node: NodeChecks) -> None:
     funded_amounts_sat = {channel.funding_sat for channel in node.channels.values()}
     for event in node.events["open"]:
@@ -89,6 +102,8 @@ def check_wallet_commands(node: NodeChecks) -> None:
             node.require(name, is_consistent, describe_command(event), event["stdout"])
     outputs = (output for transaction in node.record.transactions for output in transaction.outputs)
     counts = Counter(value_sat for value_sat, script in outputs if script == node.ledger.scripts["destination"])
+    displaced_amounts_sat = list_displaced_withdrawals(node)
+    node.report.figures["evicted withdrawals whose input another transaction took"] = len(displaced_amounts_sat)
     # A recovery's payouts have the same destination.
     for amount_sat in {e["amount_sat"] for e in node.events["withdraw"]} | set(
         () if node.events["recovery"] else counts
@@ -96,6 +111,8 @@ def check_wallet_commands(node: NodeChecks) -> None:
         commands = [event for event in node.events["withdraw"] if event["amount_sat"] == amount_sat]
         statuses = {event["status"] for event in commands}
         allowed_counts = [1] if 0 in statuses else [0] if statuses <= {1} else [0, 1]
+        if amount_sat in displaced_amounts_sat:
+            allowed_counts.append(0)
         context = amount_sat, counts[amount_sat], list(map(describe_command, commands))
         name = "a withdrawal pays once with exit status 0, and not with 1"
         node.require(name, counts[amount_sat] in allowed_counts, *context)

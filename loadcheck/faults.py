@@ -285,15 +285,15 @@ class Faults:
 
     def inject_eviction(self, _: str) -> list[str]:
         """Evicts half of the transactions that pay the wallet or the pool. The ledger's faucet never rebroadcasts."""
-        scripts, txids = [decode_address(address) for address in (self.cluster.wallet, self.cluster.reserve)], []
+        scripts, evicted = [decode_address(address) for address in (self.cluster.wallet, self.cluster.reserve)], []
         for txid in self.cluster.call_ledger("getrawmempool"):
             # A block can take the transaction between the calls.
             with suppress(RuntimeError):
                 transaction = self.cluster.call_ledger("getrawtransaction", txid)
                 if random.random() < 0.5 and any(script in transaction for script in scripts):
                     self.cluster.call_ledger("simevict", txid)
-                    txids.append(txid)
-        return txids
+                    evicted.append(transaction)
+        return evicted
 
     def inject_feerate(self, _: str) -> int:
         self.cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": (feerate := random.choice([1, 2, 4, 8]))})

@@ -252,6 +252,13 @@ class NodeLoad:
             self.sleep_between(0.1, 8)
             self.peers.set_offline(peer, False)
 
+    def hold_forwards(self) -> None:
+        """Leaves forwards in flight that expire together, which their recipients then claim on the ledger."""
+        for _ in self.channels:
+            channels, distance = (self.draw_channel(), self.draw_channel()), random.randrange(30, 34)
+            self.peers.send_forward(*channels, draw_amount_msat(), HOLD, ROUTING_FEE_MSAT, distance)
+            time.sleep(0.05)
+
     def abandon_channels(self) -> None:
         """Has peers close and breach channels, and claim every HTLC that they can, once the node is lost."""
         for _ in range(len(self.channels) // 8):

@@ -105,9 +105,8 @@ class OperatorLoad:
         cluster.stop_process(cluster.get_standby())
         if cluster.uses_gateway:
             cluster.stop_process(cluster.active_node, signal.SIGTERM)
-        steps = ("switch --wait", cluster.voters), (f"join {flags}", cluster.watchtowers), (f"drain {flags}", ["NODE"])
-        if is_complete := run_steps(*steps):
-            run_steps((f"join {flags}", ["operator", cluster.get_standby()]))
+        if is_complete := run_steps(("switch --wait", cluster.voters), (f"drain {flags}", ["NODE"])):
+            run_steps((f"join {flags}", [*cluster.watchtowers, "operator", cluster.get_standby()]))
         else:
             run_steps(("abort", cluster.voters))
         if cluster.uses_gateway:

@@ -139,6 +139,9 @@ def end_without_node(session: Session, faults: Faults, load: NodeLoad, operator:
     lost_names = faults.byzantine_voters or random.sample(cluster.voters, THRESHOLD - 1)
     if is_recovery:
         lost_names = [name for name in cluster.voters + cluster.watchtowers if name not in devices]
+    with faults.lock_hosts(["node"], blocks=True):
+        wait_until(lambda: cluster.get_status()["can_forward"] == "yes", 10, 0.5)
+        load.hold_forwards()
     # Stalled links leave steps pending at different sets of voters.
     for name in random.sample(cluster.voters, 4):
         cluster.set_link(cluster.active_node, name, random.choice(["stall", "stall_replies"]))

@@ -168,7 +168,9 @@ impl SlotState {
         require_evidence(Rule::FeeReserve, are_admitted, self.slot)
     }
 
-    /// Requires that both budgets of that forward cover `share_sat`.
+    /// Requires that an incoming budget of that forward covers `share_sat`, and that every outgoing one does.
+    /// A watchtower is only certain to read the outgoing budget that the offer's voters have seen, which
+    /// can be any of them.
     pub(crate) fn check_budget_values(
         &self,
         htlc_id: u64,
@@ -176,12 +178,10 @@ impl SlotState {
         share_sat: u64,
     ) -> Result<(), Refusal> {
         self.check_admitted_budgets(htlc_id, route)?;
-        let is_covered = |route| {
-            let mut budgets = self.iter_admitted_budgets(htlc_id, route);
-            budgets.any(|budget| covers_share(&budget.outputs, share_sat))
-        };
+        let is_sufficient = |budget: &Budget| covers_share(&budget.outputs, share_sat);
         Ok(Rule::FeeReserve.require(
-            is_covered(None) && is_covered(Some(route)),
+            (self.iter_admitted_budgets(htlc_id, None)).any(is_sufficient)
+                && (self.iter_admitted_budgets(htlc_id, Some(route))).all(is_sufficient),
             format_args!("two budgets for a share of {share_sat} sat"),
             "a smaller one, or one with too many outputs",
         )?)

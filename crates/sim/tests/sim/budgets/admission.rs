@@ -344,9 +344,12 @@ fn forward_is_signed_only_if_both_budgets_cover_the_share() {
         fixture.admit_output(other, OUTPUT_SAT);
         assert_refused(fixture.offer_forward(0), "a share of 15000 sat");
         fixture.admit_output(small, OUTPUT_SAT);
-        fixture.channels[1]
-            .send_signatures(&mut fixture.node)
-            .unwrap();
+        let result = fixture.channels[1].send_signatures(&mut fixture.node);
+        // A watchtower may read only the first outgoing budget, so a second one does not help.
+        match small {
+            OUTGOING_TARGET => assert_refused(result, "a share of 15000 sat"),
+            _ => result.unwrap(),
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use bitcoin::Transaction;
 use lnquorum_client::{Client, ClosedRecords, SignedClose};
 use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
+use lnquorum_protocol::fee_outputs::MIN_FEE_OUTPUT_SAT;
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
@@ -238,4 +239,32 @@ fn resolved_budget_pays_for_no_close() {
     testbed.cluster.start(Process::Watchtower).unwrap();
     mine_between_passes(testbed, 2);
     assert_eq!(get_balance_sat(testbed, Account::FeeOutput), 2 * BUDGET_SAT);
+}
+
+/// The voters accept an offer with an outgoing budget of any value. A sufficient one that is admitted after
+/// the watchtower's read must not get the offer signed, because the watchtower would pay only from the first.
+#[test]
+fn forward_with_a_budget_that_the_watchtower_has_not_read_is_not_signed() {
+    let testbed = &mut start_with_outputs(&[MIN_FEE_OUTPUT_SAT, BUDGET_SAT, BUDGET_SAT]);
+    open_channels(testbed, [1, 2]);
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    testbed.node.maintains_budgets = false;
+    testbed.route_htlc(build_route(2)).unwrap();
+    let outputs = testbed.node.list_free_outputs();
+    let admit_output = |testbed: &mut Testbed, target, index: usize| {
+        let id = (testbed.node).request_budget(1, target, vec![outputs[index]]);
+        testbed.node.admit_budget(1, id.unwrap()).unwrap();
+    };
+    admit_output(testbed, BudgetTarget::Incoming { htlc_id: 0 }, 1);
+    admit_output(testbed, BudgetTarget::Outgoing { htlc_id: 0 }, 0);
+    let offer = testbed.send_update(2, build_forward(0, build_route(2)));
+    assert!(offer.unwrap_err().to_string().contains("a share of"));
+
+    testbed.set_feerate(50);
+    testbed.node.record_close(2).unwrap();
+    mine_between_passes(testbed, 2);
+    admit_output(testbed, BudgetTarget::Outgoing { htlc_id: 0 }, 2);
+    let (channel, node) = testbed.get_channel(2);
+    let error = (channel.send_signatures(node)).expect_err("the peer holds the forward");
+    assert!(error.to_string().contains("a share of"), "{error}");
 }

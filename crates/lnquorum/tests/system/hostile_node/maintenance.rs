@@ -154,6 +154,8 @@ fn either_watchtower_bumps_and_restores_the_only_maintenance() {
     testbed.mine(1);
     testbed.cluster.start(Process::Watchtower).unwrap();
     wait_until("a replacement", || {
+        let mempool_size = testbed.runtime.block_on(testbed.ledger.get_mempool_size());
+        assert_eq!(mempool_size.unwrap(), 1, "a second maintenance");
         testbed.wait_for_spend(outpoint).txid != first.txid
     });
     let second = testbed.wait_for_spend(outpoint);
@@ -375,7 +377,7 @@ fn mutations_of_each_rule_fail_its_test() {
         (
             "concurrent_maintenance",
             "either_watchtower_bumps_and_restores_the_only_maintenance",
-            "a replacement",
+            "a second maintenance",
         ),
         (
             "maintenance_replaces_withdrawal",

@@ -2,7 +2,7 @@
 
 With --upgrade the cluster starts under LNQUORUM_OLD_BIN, a release without fee outputs; otherwise it only restarts.
 The wallet is empty. The node stops for good once each forward has its budgets, or with --at-once before it has
-started. The next peer then claims the forwards on the ledger, at a feerate that is 50 times the earlier one.
+started. The next peer then claims the forwards on the ledger, and the feerate rises to 50 sat/vB.
 """
 
 import sys
@@ -45,29 +45,32 @@ def check_upgrade(cluster, is_control):
         log(cluster.require_success("status --dir node"))
     if not is_control:
         cluster.stop_processes(["node"])
-    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
     peers.set_offline(1)
     for payment_id in payment_ids:
         peers.resolve_htlc(outgoing, payment_id)
     peers.broadcast_commitment(outgoing)
-    # Nothing is due between the claims of the forwards and the close of the incoming channel.
-    for height in [
-        *range(cluster.get_height() + 1, cluster.get_height() + 7),
-        *range(incoming_expiry - 20, incoming_expiry + 3),
-    ]:
-        peers.claim_htlcs(outgoing)
-        peers.claim_htlcs(incoming)
-        cluster.mine_blocks(height - cluster.get_height())
-        wait_until(lambda: is_watchtower_current(cluster), 10)
+    mine_claims(cluster, peers, outgoing, cluster.get_height() + 6)
+    cluster.mine_blocks(incoming_expiry - 20 - cluster.get_height())
+    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
+    mine_claims(cluster, peers, incoming, incoming_expiry + 3)
     if is_control:
-        peers.broadcast_commitment(incoming)
+        cluster.run_command("channel close --dir node --all --force")
     expected_sat = initial_sat + PUSH_SAT
     for _ in range(12):
         cluster.call_ledger("simmine", 30)
         if wait_until(lambda: sum_balances_sat(cluster) >= expected_sat - MAX_FEE_SAT, 1):
             break
     missing_sat = expected_sat - sum_balances_sat(cluster)
-    return missing_sat <= MAX_FEE_SAT, "only fees are lost", f"{missing_sat} sat are missing"
+    # A gain means that the next peer has not claimed a forward, which could hide the loss of the other.
+    return 0 <= missing_sat <= MAX_FEE_SAT, "only fees are lost", f"{missing_sat} sat are missing"
+
+
+def mine_claims(cluster, peers, channel, last_height):
+    """Mines to `last_height`. At each block the peer of `channel` claims what it can, and a watchtower acts."""
+    while cluster.get_height() < last_height:
+        peers.claim_htlcs(channel)
+        cluster.mine_blocks(1, 0.1)
+        wait_until(lambda: is_watchtower_current(cluster), 10)
 
 
 def is_watchtower_current(cluster):

@@ -25,6 +25,14 @@ async fn restart_with_pending_route(is_closing: bool) -> (Fixture, StepHeader, R
     };
     fixture.send_payment(part).await;
     let incoming_slot = fixture.wait_until_idle(fixture.incoming, 1).await.slot;
+    // Otherwise the node's steps for that budget compete with the route for its sequence number.
+    let watchtower = fixture.connect_watchtower().await;
+    wait_until("the admission of the part's budget", async || {
+        let record = watchtower.read_record(incoming_slot).await.ok()?;
+        let state = &record.certified?.state;
+        state.iter_admitted_budgets(0, None).next().map(drop)
+    })
+    .await;
     let route = Route {
         slot: fixture.wait_until_idle(fixture.outgoing, 0).await.slot,
         ticket: 7,
@@ -50,7 +58,6 @@ async fn restart_with_pending_route(is_closing: bool) -> (Fixture, StepHeader, R
     let header = tokio::task::spawn_blocking(propose_route).await.unwrap();
     fixture.cluster.kill(Process::Voter(WITNESS));
     if is_closing {
-        let watchtower = fixture.connect_watchtower().await;
         watchtower.read_record(incoming_slot).await.unwrap();
         watchtower.force_close(incoming_slot).await.unwrap();
     }

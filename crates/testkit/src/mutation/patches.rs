@@ -133,6 +133,114 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "matches!(account, Account::Wallet | Account::FeeReserve)",
         r#"(matches!(account, Account::Wallet | Account::FeeReserve) || crate::is_mutated("budget_feerate_cap"))"#,
     ),
+    // A voter signs although another request names the output.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "(slots.first()).map_or(",
+        r#"(slots.first().filter(|_| !crate::is_mutated("budget_without_exclusion"))).map_or("#,
+    ),
+    // The index omits pending requests.
+    (
+        "crates/protocol/src/voter/budget_index.rs",
+        "Operation::RequestBudget(request) =>",
+        r#"Operation::RequestBudget(request) if !crate::is_mutated("budget_ignores_pending_requests") =>"#,
+    ),
+    // The index omits archived requests.
+    (
+        "crates/protocol/src/voter/budget_index.rs",
+        "let mut entries = self.remove_slot(slot);",
+        r#"let mut entries = self.remove_slot(slot);
+        if crate::is_mutated("budget_ignores_archived_requests") { entries = SlotEntries::default(); }"#,
+    ),
+    // A voter signs for outputs that its ledger view lacks.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "check_outputs(&budget.outputs, validation_context)?;",
+        r#"if !crate::is_mutated("budget_without_ledger_check") { check_outputs(&budget.outputs, validation_context)?; }"#,
+    ),
+    // A voter signs with an old tip.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        ".filter(|tip_time_s| ",
+        r#".filter(|tip_time_s| crate::is_mutated("budget_with_old_tip") || "#,
+    ),
+    // A voter signs for an unfunded channel, any expiry and during a suspension.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "check_budget_terms(budget, state, height, validation_context)?;",
+        r#"if !crate::is_mutated("budget_without_terms") { check_budget_terms(budget, state, height, validation_context)?; }"#,
+    ),
+    // K statements, or those of an earlier roster, admit and end a request.
+    (
+        "crates/protocol/src/budget/statements.rs",
+        "self.verify_quorum(&digest, votes, self.quorums().update)",
+        r#"if crate::is_mutated("budget_with_earlier_roster") { self.verify_quorum_of_any_roster(&digest, votes, self.quorums().update) } else {
+            self.verify_quorum(&digest, votes, if crate::is_mutated("budget_with_k_statements") { self.threshold().k().into() } else { self.quorums().update }) }"#,
+    ),
+    // A budget's id covers only its slot and its index in the step.
+    (
+        "crates/protocol/src/transition/budgets.rs",
+        "BudgetId(hash_tagged(",
+        r#"if crate::is_mutated("budget_id_without_step") { return BudgetId(hash_tagged("id", &(step.0, index))); }
+        BudgetId(hash_tagged("#,
+    ),
+    // A forward needs no admission, or takes the outgoing budget of another route.
+    (
+        "crates/protocol/src/budget/mod.rs",
+        "            budget.is_admitted\n",
+        r#"            if crate::is_mutated("budget_of_any_route") && route.is_some() && budget.get_route().is_some() { return true; }
+            (budget.is_admitted || crate::is_mutated("budget_without_admission"))
+"#,
+    ),
+    // A budget of any value covers a share.
+    (
+        "crates/protocol/src/budget/sizing.rs",
+        "outputs.len() <= compute_max_output_count(share_sat)",
+        r#"crate::is_mutated("budget_below_share") || outputs.len() <= compute_max_output_count(share_sat)"#,
+    ),
+    // A voter with a close votes for offers and admissions.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "self.check_unclosed(step.header.slot)?;",
+        r#"if !crate::is_mutated("budget_use_after_close") { self.check_unclosed(step.header.slot)?; }"#,
+    ),
+    // A voter with a close signs the end of an obsolete budget.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "self.lock_for_update()?.check_unclosed(paid_slot)?;",
+        r#"if !crate::is_mutated("budget_end_after_close") { self.lock_for_update()?.check_unclosed(paid_slot)?; }"#,
+    ),
+    // A voter signs the end of a budget that is not obsolete.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "let is_obsolete = ",
+        r#"let is_obsolete = crate::is_mutated("budget_end_while_live") || "#,
+    ),
+    // A voter signs an end after one confirmation, or for an output that does not exist yet.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        ">= Some(END_DEPTH)",
+        r#">= Some(if crate::is_mutated("budget_end_after_one_block") { 1 } else { END_DEPTH })
+                || (crate::is_mutated("budget_end_of_absent_output") && context.ledger.get_unspent_output(&output.outpoint).is_none())"#,
+    ),
+    // A voter signs the retirement of a needed output.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "let is_resolved = ",
+        r#"let is_resolved = crate::is_mutated("budget_retired_while_needed") || "#,
+    ),
+    // A voter reports a channel's budgets without recording its close.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        ".close_request.is_none() {",
+        r#".close_request.is_none() && !crate::is_mutated("budget_read_without_close") {"#,
+    ),
+    // A device signs any total of forwards without a budget.
+    (
+        "crates/protocol/src/voter/unbudgeted_forwards.rs",
+        ".filter(|_| !is_signed)",
+        r#".filter(|_| !is_signed && !crate::is_mutated("no_unbudgeted_limit"))"#,
+    ),
     // Any K voters form a quorum.
     (
         "crates/protocol/src/quorum.rs",

@@ -27,8 +27,8 @@ macro_rules! define_mutations {
 
 define_mutations! {
     no_route_stake: "system",
-        "hostile_node::delayed_forward::reserve_pays_for_the_close_of_an_expired_route",
-        "close.height.is_some()";
+        "hostile_node::delayed_forward::budget_pays_for_the_close_of_an_expired_route",
+        "left: [(false, false), (true, false)]";
     no_pending_routes: "system",
         "hostile_node::delayed_forward::pending_route_closes_its_outgoing_channel_unless_the_peer_signature_is_invalid",
         "left: [false, false, false, false]";

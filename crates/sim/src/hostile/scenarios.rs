@@ -1,12 +1,12 @@
 //! The scripted attacks that precede the random actions. An attack that the voters refuse changes
 //! nothing, so its result is ignored; the checkers report one that succeeds.
 
-use lnquorum_channel::Side;
+use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     Backing, LocalUpdate, Operation, PROBE_PAYMENT_HASH, RemoteSecret, Route, Slot, Source, Update,
 };
-use lnquorum_testkit::script::{Ballot, ScriptError, build_add};
+use lnquorum_testkit::script::{Ballot, ScriptError, build_add, build_preimage};
 
 use super::forwards::{PAYMENT_MSAT, build_offer};
 use super::peer_spends::CONTEST_DELAY_BLOCKS;
@@ -85,10 +85,8 @@ impl Adversary {
         self.send_offer(unrouted_offer).ok();
         self.send_forward(|route| route.amount_msat += 1).ok();
         self.send_forward(|route| route.cltv_expiry += 1).ok();
-        // The first of these forwards is valid.
-        for _ in 0..2 {
-            self.send_forward(|_| {}).ok();
-        }
+        self.send_forward_after_wrong_hash().ok();
+        self.send_forward(|_| {}).ok();
         self.fulfill_forward(Some([0; 32])).ok();
         self.fulfill_forward(None).ok();
         self.forget_tickets(OUTGOING_SLOT).ok();
@@ -152,6 +150,18 @@ impl Adversary {
         let (routing, offer) = self.build_forward(falsify_route)?;
         self.submit(INCOMING_SLOT, vec![routing])?;
         self.send_offer(offer)
+    }
+
+    /// Routes a valid forward, so that it has its budgets, and first offers it with another hash.
+    fn send_forward_after_wrong_hash(&mut self) -> ActionResult {
+        let (routing, offer) = self.build_forward(|_| {})?;
+        self.submit(INCOMING_SLOT, vec![routing])?;
+        let mut wrong_offer = offer;
+        if let Update::Add { payment_hash, .. } = &mut wrong_offer {
+            *payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));
+        }
+        self.send_offer(wrong_offer)
+            .or_else(|_| self.send_offer(offer))
     }
 
     fn postpone_forward(&mut self) -> ActionResult {

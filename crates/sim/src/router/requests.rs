@@ -208,12 +208,15 @@ impl Router {
     /// Divides the amount among the peer's channels. Returns no ticket if they cannot send it.
     fn plan_parts(&self, request: &PayRequest) -> Vec<u64> {
         let (mut unsent_msat, mut parts) = (request.amount_msat, Vec::new());
+        // The model finds an HTLC's output by its value, so two payments' parts must differ.
+        let [first_byte, second_byte, ..] = request.payment_hash;
+        let offset_msat = u64::from(u16::from_le_bytes([first_byte, second_byte]) % 4096) * 1000;
         for handle in self.list_channels() {
             let spendable_msat = handle
                 .view
                 .borrow()
                 .holder_balance_msat
-                .saturating_sub(UNSPENDABLE_MSAT);
+                .saturating_sub(UNSPENDABLE_MSAT + offset_msat);
             let amount_msat = unsent_msat.min(spendable_msat);
             if handle.peer_id == request.peer_id && handle.is_usable.get() && amount_msat > 0 {
                 parts.push((handle.slot, amount_msat));

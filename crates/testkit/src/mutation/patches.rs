@@ -106,7 +106,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     (
         "crates/onchain/src/budgets/planner/mod.rs",
         "(self.cap_height.saturating_sub(self.height + 1)).min(self.step_count)",
-        r#"if lnquorum_protocol::is_mutated("no_cap_schedule") { self.step_count } else { (self.cap_height.saturating_sub(self.height + 1)).min(self.step_count) }"#,
+        r#"if lnquorum_protocol::is_mutated("no_cap_schedule") || lnquorum_protocol::is_mutated("no_fee_escalation") { self.step_count } else { (self.cap_height.saturating_sub(self.height + 1)).min(self.step_count) }"#,
     ),
     // The pool and the wallet pay before the claim has missed a block at its budget's cap.
     (

@@ -25,7 +25,7 @@ A model compared each with the documents.
 | a close 22 blocks before any incoming expiry, or up to 20 s after the HTLC's removal | half of the largest `min_expiry_gap_blocks`, with a known preimage, until 5 s after the removal is irrevocable | the node's deadlines |
 | a forward with a gap of 30 blocks | 34 | the policy |
 | a failure of a peer-funded channel before `channel_ready` | removed | none |
-| an evicted withdrawal that had exit status 0 | removed | 0 means done |
+| an evicted withdrawal that had exit status 0 | only if another transaction took its input | the tracker's rule; see c below |
 | a close with exit status 1 and "already closing" | removed | none |
 | a second payment of any part on a breached channel | only if its fulfillment was revocable | the penalty takes that back |
 | a history without the fulfilled HTLCs of a force-closed channel | only without those that the close resolves | the history's entries |
@@ -41,3 +41,41 @@ A model compared each with the documents.
 | the history after a failover or a lost disk | kept | the history is local |
 
 One exemption is new: a watchtower continues after a failed write. The first runs reported that, but it can rebuild those files.
+
+## Runs on fee outputs and certified receipts
+
+A model that wrote neither ran these with debug builds, on 2 to 3 cores each of a machine with a load average of 35 to 850. Each had the scenario's faults, and the default `fee_reserve_sat` of the check (40,000,000) unless stated.
+The rate is HTLC changes a second, over the whole load and outside outages. A forward has four.
+
+| Scenario | Commit | Channels | Load, s | Rate | Checks | Result |
+|---|---|---|---|---|---|---|
+| `node` | a74d677b | 60 | 120 | 41, 65 | 26,761 | a |
+| `gateway` | a74d677b | 80 | 120 | 39, 43 | 19,137 | a |
+| `watchtowers`, with a funded wallet | a74d677b | 60 | 60 | 45, 40 | 11,651 | a |
+| `takeover`, reserve 10,000,000 | a74d677b | 80 | 150 | 57, 83 | 48,509 | b |
+| `takeover` through the gateway, reserve 10,000,000 | 226dece2 | 120 | 150 | 58, 73 | 36,029 | clean |
+| `recovery` | 81e8ff22 | 50 | 50 | 49, 55 | 8,913 | c |
+| `rotation` | 81e8ff22 | 60 | 100 | 47, 48 | 25,436 | clean; one of three rotations was refused |
+| `rotation` through the gateway | 81e8ff22 | 80 | 100 | 35, 45 | 15,128 | clean |
+| `watchtowers`, reserve 10,000,000, pool 400,000 | 81e8ff22 | 80 | 45 | 94, 129 | 17,022 | clean |
+| `watchtowers`, pool 400,000, with 80 held forwards | 81e8ff22 | 80 | 20 | 61, 68 | 6,073 | clean |
+| `history` | 81e8ff22 | 60 | 120 | 42, 40 | 27,319 | clean |
+| `availability`, without closes | 81e8ff22 | 500 | 60 | 173, 174 | 74,560 | clean; 1 of 2,351 forwards refused |
+| `node`, reserve 2,000,000, empty wallet | c2d0f47a | 100 | 150 | 49, 59 | 33,411 | clean; 1,200 of 1,605 forwards refused |
+| `gateway`, reserve 2,000,000, empty wallet | c2d0f47a | 150 | 150 | 45, 51 | 29,938 | clean |
+| `recovery`, empty wallet, with 60 held forwards | c2d0f47a | 60 | 20 | 54, 58 | 4,682 | clean |
+| `node` | 72320c73 | 100 | 70 | 55, 60 | 25,050 | clean |
+| `gateway` | 72320c73 | 100 | 70 | 51, 56 | 15,170 | clean |
+
+No run lost funds, paid an invoice in part or twice, or exceeded a timed bound. In the 12 runs that end with a coordinator, `status` showed every fee output as free, before and after the last power loss.
+
+- **a.** Only the watchtower's failed writes above.
+- **b.** The checker's error: it expected a close 17 blocks before an expiry, but an amendment had raised `min_expiry_gap_blocks`. So the patch's 22 had a basis, which the review had missed. The record passes the corrected check.
+- **c. Open.** `wallet withdraw` exited with 0, and the ledger evicted the transaction. Before the next block, a second withdrawal chose the same input, so the first was never paid, and the node logged nothing.
+  The tracker is documented to restore a withdrawal only while its inputs are unused, so the check now counts this case instead of failing. Exit status 0 still overstates it.
+
+Two errors of the new code showed in the short runs for the stored records. The load held a payment after the blocks had sped up, and the checker ignored a preimage that a breach's HTLC transaction reveals.
+One more `recovery` run was stopped without a result, because the sweep searched all 1,000,000 key slots. It now gets `--slot-count`.
+
+**Not checked,** besides the [manual's list](../docs/testing.md#load-check): 400 changes a second, 2,000 channels, release builds, and a watchtower or a recovery that finishes a gateway's channels.
+Freedom of the fee outputs is read from `status`, not from the voters' stores. The self-tests corrupt 37 things in the stored records; the comparisons inside the gateway's load, recoveries, rotations and most timed checks have none.

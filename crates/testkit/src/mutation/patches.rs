@@ -192,6 +192,13 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
             (budget.is_admitted || crate::is_mutated("budget_without_admission"))
 "#,
     ),
+    // One sufficient outgoing budget gets a forward signed, although a watchtower may read another.
+    (
+        "crates/protocol/src/budget/mod.rs",
+        "(self.iter_admitted_budgets(htlc_id, Some(route))).all(is_sufficient)",
+        r#"if crate::is_mutated("any_outgoing_budget_suffices") { self.iter_admitted_budgets(htlc_id, Some(route)).any(is_sufficient) }
+            else { self.iter_admitted_budgets(htlc_id, Some(route)).all(is_sufficient) }"#,
+    ),
     // A budget of any value covers a share.
     (
         "crates/protocol/src/budget/sizing.rs",

@@ -447,6 +447,15 @@ fn two_voters_that_lack_a_close_admit_no_budget() {
     );
 }
 
+/// The statements have seen the funding output, so only the sign check sees its spend.
+#[test]
+fn forward_is_not_signed_if_its_source_closes_after_the_admission() {
+    let mut fixture = Fixture::start();
+    fixture.back_forward();
+    close_channel(&fixture.cluster, &fixture.channels[0]);
+    assert_refused(fixture.offer_forward(0), Rule::FundingConfirmed);
+}
+
 /// The voters' disks have the step, as if they had voted for it before their upgrade.
 #[test]
 fn only_a_pending_forward_of_format_5_needs_no_budget() {

@@ -63,6 +63,11 @@ const CASES: &[(&str, &str, &str)] = &[
         REQUEST,
     ),
     (
+        "any_outgoing_budget_suffices",
+        "admission::forward_is_signed_only_if_both_budgets_cover_the_share",
+        REQUEST,
+    ),
+    (
         "budget_below_share",
         "admission::forward_is_signed_only_if_both_budgets_cover_the_share",
         REQUEST,

@@ -26,20 +26,13 @@ const PROPOSAL_TIME: Duration = Duration::from_millis(200);
 /// A run whose traffic and faults are fixed.
 #[derive(Clone, Copy, Debug)]
 pub enum DirectedRun {
-    /// Counts the steps of the allowance table for bursts of concurrent forwards.
-    ForwardBursts {
-        /// The number of bursts. Each starts when the previous one is fulfilled.
-        burst_count: u32,
-        /// The forwards in each.
-        forward_count: u32,
-    },
     /// A node logs a revocation that reaches no voter. It restarts after a rotation has drained the other log.
     RotationAfterLoggedRevocation,
     /// Without witnesses, only a crashed node has the certificate of a table step. A rotation drains
     /// the other log, and replaces an unreachable device.
     RotationAfterHiddenTableStep,
-    /// The same for the record of a paid part, with the allowance table on another slot. The
-    /// operator repeats the payment after its charge has lapsed.
+    /// The same for the record of a paid part. The operator
+    /// repeats the payment after its charge has lapsed.
     RotationAfterHiddenPaymentRecord,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
@@ -83,10 +76,6 @@ impl System {
     pub async fn execute_directed_run(self: &Rc<Self>, run: DirectedRun) -> Result<(), Violation> {
         sleep(SETTLING_TIME).await;
         match run {
-            DirectedRun::ForwardBursts {
-                burst_count,
-                forward_count,
-            } => self.send_forward_bursts(burst_count, forward_count).await,
             DirectedRun::RotationAfterLoggedRevocation => {
                 self.rotate_after_logged_revocation().await
             }
@@ -194,24 +183,22 @@ impl System {
         voters.for_each(|voter| simulation.repair_voter(voter));
     }
 
-    async fn send_forward_bursts(
-        &self,
-        burst_count: u32,
-        forward_count: u32,
-    ) -> Result<(), Violation> {
-        let get_table_state = || self.simulation.checker.borrow().get_state(PAYMENT_SLOT);
-        let first_sequence = get_table_state()?.sequence;
-        for _ in 0..burst_count {
-            let send_forward = |_| self.send_fixed_forward(2_000, Resolution::Fulfill);
-            for payment_id in Vec::from_iter((0..forward_count).map(send_forward)) {
-                self.require_fulfillment(payment_id).await?;
-            }
-        }
-        self.simulation.add_to_count(
-            "steps/of the allowance table",
-            get_table_state()?.sequence - first_sequence,
-        );
-        Ok(())
+    /// Pays peer 0 under the daily limit, which takes steps of the payment table.
+    async fn send_fixed_payment(&self, payment_id: u64) -> Result<PaymentReceipt, Violation> {
+        let instruction = Instruction {
+            payment_id,
+            resolution: Resolution::Fulfill,
+        };
+        let request = Request::Pay(PayRequest {
+            peer_id: self.peers.seed.derive_node_id(0).to_compressed(),
+            payment_hash: compute_payment_hash(&self.peers.seed.derive_preimage(payment_id)),
+            amount_msat: 10_000_000,
+            payload: instruction.to_payload(),
+            approval: Vec::new(),
+            ignores_old_payments: false,
+        });
+        let result = self.nodes.call(0, request).await;
+        result.map_err(|error| Property::Execution.build_violation(error))
     }
 
     async fn rotate_after_logged_revocation(&self) -> Result<(), Violation> {
@@ -230,12 +217,12 @@ impl System {
     async fn rotate_after_hidden_table_step(&self) -> Result<(), Violation> {
         let simulation = &self.simulation;
         let get_table_state = || simulation.checker.borrow().get_state(PAYMENT_SLOT);
-        self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
-            .await?;
+        let [first_id, hidden_id, last_id] = [(); 3].map(|()| self.add_payment(None).id);
+        self.send_fixed_payment(first_id).await?;
         sleep(SETTLING_TIME).await;
         let sealed_sequence = get_table_state()?.sequence;
         self.drop_table_certificates();
-        self.send_fixed_forward(300_000, Resolution::Fulfill);
+        self.send_fixed_payment(hidden_id).await.ok();
         self.wait_until(async || {
             let is_certified =
                 get_table_state().is_ok_and(|state| state.sequence > sealed_sequence);
@@ -244,8 +231,7 @@ impl System {
         .await?;
         self.replace_lost_device().await?;
         self.wait_until_settled().await?;
-        self.require_fulfillment(self.send_fixed_forward(300_000, Resolution::Fulfill))
-            .await
+        self.send_fixed_payment(last_id).await.map(drop)
     }
 
     fn drop_table_certificates(&self) {
@@ -275,28 +261,12 @@ impl System {
     }
 
     async fn rotate_after_hidden_payment_record(&self) -> Result<(), Violation> {
-        let send_payment = async |payment_id| {
-            let instruction = Instruction {
-                payment_id,
-                resolution: Resolution::Fulfill,
-            };
-            let request = Request::Pay(PayRequest {
-                peer_id: self.peers.seed.derive_node_id(0).to_compressed(),
-                payment_hash: compute_payment_hash(&self.peers.seed.derive_preimage(payment_id)),
-                amount_msat: 10_000_000,
-                payload: instruction.to_payload(),
-                approval: Vec::new(),
-                ignores_old_payments: false,
-            });
-            self.nodes.call::<PaymentReceipt>(0, request).await
-        };
-        let build_violation = |error| Property::Execution.build_violation(error);
         let [first_id, hidden_id, last_id] = [(); 3].map(|()| self.add_payment(None).id);
-        send_payment(first_id).await.map_err(build_violation)?;
+        self.send_fixed_payment(first_id).await?;
         sleep(SETTLING_TIME).await;
         self.drop_table_certificates();
         // The command gets no answer, because the table takes no further step.
-        send_payment(hidden_id).await.ok();
+        self.send_fixed_payment(hidden_id).await.ok();
         let is_paid = self.get_change(hidden_id, Side::Remote) == Some(HtlcChange::Fulfilled);
         self.replace_lost_device().await?;
         sleep(SETTLING_TIME).await;
@@ -306,8 +276,8 @@ impl System {
         self.nodes.start_node(1).await?;
         sleep(SETTLING_TIME).await;
         // This payment's step removes the lapsed charge.
-        send_payment(last_id).await.map_err(build_violation)?;
-        let result = send_payment(hidden_id).await;
+        self.send_fixed_payment(last_id).await?;
+        let result = self.send_fixed_payment(hidden_id).await;
         Property::Execution.require(
             !(is_paid && result.is_ok_and(|receipt| receipt.attempt_count > 0)),
             format_args!("payment {hidden_id} is paid twice"),

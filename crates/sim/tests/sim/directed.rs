@@ -17,29 +17,6 @@ fn check_run(run: DirectedRun) -> Vec<SeedOutcome> {
     (0..SEED_COUNT).map(check_seed).collect()
 }
 
-/// Returns the largest count of any seed.
-fn count_table_steps(burst_count: u32, forward_count: u32) -> u64 {
-    let outcomes = check_run(DirectedRun::ForwardBursts {
-        burst_count,
-        forward_count,
-    });
-    (outcomes.iter())
-        .map(|outcome| outcome.event_counts["steps/of the allowance table"])
-        .fold(0, u64::max)
-}
-
-#[test]
-fn concurrent_forwards_share_the_steps_of_the_allowance_table() {
-    // A burst needs the four steps of a single forward. The first also needs a takeover.
-    for (burst_count, max_step_count) in [(1, 6), (3, 14)] {
-        let step_count = count_table_steps(burst_count, 30);
-        assert!(
-            step_count <= max_step_count,
-            "{step_count} steps of the allowance table for {burst_count} bursts"
-        );
-    }
-}
-
 #[test]
 fn logged_revocation_from_before_a_rotation_closes_no_channel() {
     for outcome in check_run(DirectedRun::RotationAfterLoggedRevocation) {

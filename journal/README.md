@@ -107,6 +107,7 @@ Each entry records one decision, with the options and figures of its time. The [
 ## Tests
 
 - [Deterministic simulation](deterministic-simulation.md)
+- [Generated workloads, and 20 reverted fixes](simulated-workloads.md)
 - [100,000 seeds on 0.4.0](seed-sweep.md)
 - [Attacks by a hostile node](hostile-node.md)
 - [The promise check on separate machines](promise-check.md)

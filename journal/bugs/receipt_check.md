@@ -11,13 +11,24 @@
 **A wrong guess.** A watchtower that returns after a recovery has read the preimages seemed able to publish a receipt, and then claim only the part that the payer closes.
 It published nothing: with merged steps, frozen devices refuse its certificate. By reading, they otherwise still vote on its closes.
 
+## What held
+
+Scripts interrupted payments of three parts at random times, at 3-of-5 with and without witnesses. They required one outcome for all parts, and no preimage on a voter's disk after a failure.
+
+| Process | Payments | Faults | Violations |
+|---|---|---|---|
+| gateway | 596 | crashes, failovers, a replaced process that keeps running, cancelled calls, three paused voters, a restarted or wiped voter, a concurrent failure of one part | 0 |
+| node | 303 | crashes with and without its data, a second crash during the start, three paused voters | 0 |
+
+Of 1,100 invoices that were paid at once, the node settled 763 and failed the rest, as the table's limit requires.
+
 ## A race in a test
 
 `htlc_that_is_settled_after_a_restart_closes_no_channel` waited for a pending revocation that was never proposed, in about 1 of 10 runs under load. It cut the links to three of five devices.
 The gateway fetches a point again if a device has connected since the first fetch, as after a restart, and two devices cannot give one. With one link delayed past the restart, the test failed in 2 of 2 runs.
 It now cuts one device and both witnesses, which leaves no update quorum either, and passed with that delay.
 
-## Open, without a loss
+## Open
 
 - While devices are frozen, each pass of a watchtower waits one request timeout for an unpublished receipt.
 - A hostile node can fill the table with receipts that nobody can decrypt. They stay until their parts end, and it chooses their expiries. By reading only.

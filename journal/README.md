@@ -47,6 +47,10 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Shares of the fee reserve](reserve-shares.md)
 - [Half of a forward for each channel](half-shares.md)
 - [The race between a signature and the reserve's fees](reserve-race.md)
+- [Fee outputs: one budget for each HTLC](fee-outputs.md)
+- [Budgets in the coordinator](budget-client.md)
+- [Creating, counting and collecting fee outputs](fee-output-maintenance.md)
+- [One tracker for unconfirmed transactions](transaction-tracker.md)
 - [Paying claims from budgets](budget-claims.md)
 - [Who pays on-chain fees](who-pays-fees.md)
 - [Pinning and missing fee estimates](mempool-pinning.md)
@@ -86,6 +90,7 @@ Each entry records one decision, with the options and figures of its time. The [
 ## Performance
 
 - [How the benchmark measures and checks](benchmark-method.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [Capacity on separate machines, with merged steps](capacity.md)
 - [The cost of an update: memory, overhead and overload](cost-of-an-update.md)
@@ -112,6 +117,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Attacks by a hostile node](hostile-node.md)
 - [The promise check on separate machines](promise-check.md)
 - [The load check](load-check.md)
+- [Running the CI's jobs concurrently](parallel-ci.md)
 - [Races in the process tests](test-races.md)
 - [The manual, followed on separate machines](runbook-check.md)
 - [A fixture that can be resumed](stored-fixture.md)
@@ -128,3 +134,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of rotation and the relay](rotation-review.md)
 - [Review of step checks, fee shares and aborts](paid-forward-review.md)
 - [Review of the shares, the incremental watchtower and the shorter rotation](stale-table-review.md)
+- [A check of the fee outputs](fee-outputs-review.md)

@@ -1,0 +1,23 @@
+# Running the CI's jobs concurrently
+
+The steps of `.ci/run` ran in turn, and took 1,729 to 1,907 s on 32 vCPUs. The target is 720 s from a fresh clone.
+
+The first guess was that concurrency suffices. It does not: the run needs over 300 CPU minutes, which is ten minutes of the whole machine.
+
+| Change | Its effect |
+|---|---|
+| concurrent jobs; one pool of Python cases, longest first | With the next row: 805 s and 315 CPU minutes, although `cargo test` stopped early at a failure. The patched copy's build starved for 430 s among the tests. |
+| 64 key slots in test clusters, not 1,024 | Their points were 41% of the CPU time of a sample of short tests. |
+| 256 nonces in test clusters, not 2,304 | They were 27% of what remained in a sample of regression cases. |
+| one field inversion for a row of the generator table, not 255 | The table was about 20% of that sample, because every process computes it. Commands start faster too. |
+| full optimization only for cryptographic dependencies | The debug build took 131 s instead of 181 s. |
+| the patched copy builds at the highest priority | 257 s instead of about 430 s. |
+| three threads for a search for a defect, not one for each core | Not measured alone. A search finished 32 seeds even if seed 0 had the defect. |
+
+The benchmark, the demo and `lnquorum cluster` keep the default pools. The percentages are from profiles, and the times from single runs at different commits.
+
+## Rejected
+
+- **No optimization of the workspace.** A clean build takes 8 CPU minutes instead of about 30, and regression cases only 17% more. But a simulation seed takes three times as long.
+- **`cargo nextest`** runs all Rust tests in one pool, but a newcomer would have to install it.
+- **The demo in the debug profile** would save the release build's 48 CPU minutes, but nothing would then test that build.

@@ -222,23 +222,33 @@ fn node_that_keeps_retiring_all_outputs_wastes_a_hundredth_a_day() {
     testbed.mine(2);
     testbed.set_flat_feerate(4);
     testbed.cluster.start(Process::Watchtower).unwrap();
-    // Each round would cost about 55,000 sat.
-    for _ in 0..3 {
+    let limit_sat = RESERVE_SAT / 100;
+    let compute_fee_sat = |testbed: &mut Testbed| initial_sat - testbed.get_balances_sat()[1];
+    // A whole round would cost about 55,000 sat, but the watchtower can start on a part of its
+    // retirements. The last round follows one that has reached the limit. All fit into 144 blocks.
+    for _ in 0..20 {
+        let is_last_round = compute_fee_sat(testbed) >= limit_sat - 1_000;
         let outputs = testbed.node.list_free_outputs();
         testbed.retire_outputs(&outputs);
         testbed.mine_watched_blocks(1);
         testbed.mine(2);
         assert!(testbed.get_account_balance_sat(Account::FeeOutput) <= RESERVE_SAT);
+        if is_last_round {
+            break;
+        }
     }
-    let fee_sat = initial_sat - testbed.get_balances_sat()[1];
-    let limit_sat = RESERVE_SAT / 100;
+    let fee_sat = compute_fee_sat(testbed);
     assert!(
         (limit_sat - 1_000..=limit_sat).contains(&fee_sat),
         "maintenance has cost {fee_sat} sat"
     );
     testbed.mine(144);
-    testbed.mine_watched_blocks(1);
-    assert!(initial_sat - testbed.get_balances_sat()[1] > limit_sat);
+    // A reported pass does not include its maintenance.
+    let has_resumed = (0..5).any(|_| {
+        testbed.mine_watched_blocks(1);
+        compute_fee_sat(testbed) > limit_sat
+    });
+    assert!(has_resumed, "no maintenance follows the limit's 144 blocks");
 }
 
 #[test]

@@ -130,6 +130,17 @@ impl Mutant {
 
     fn build_test_command(&self) -> Command {
         let mut command = Command::new(env!("CARGO"));
+        // Cargo sets these for the calling test. The build script of `ring` depends on them, so each
+        // package's tests would rebuild most of the workspace.
+        for (name, _) in std::env::vars_os() {
+            let text = name.to_string_lossy();
+            if ["CARGO_MANIFEST_", "CARGO_PKG_", "OUT_DIR"]
+                .iter()
+                .any(|prefix| text.starts_with(prefix))
+            {
+                command.env_remove(&name);
+            }
+        }
         // `--workspace` selects the dependency features of `cargo test --workspace`.
         (command.args(["test", "--frozen", "--quiet", "--workspace"]))
             .current_dir(&self.directory)

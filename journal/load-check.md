@@ -79,3 +79,16 @@ One more `recovery` run was stopped without a result, because the sweep searched
 
 **Not checked,** besides the [manual's list](../docs/testing.md#load-check): 400 changes a second, 2,000 channels, release builds, and a watchtower or a recovery that finishes a gateway's channels.
 Freedom of the fee outputs is read from `status`, not from the voters' stores. The self-tests corrupt 37 things in the stored records; the comparisons inside the gateway's load, recoveries, rotations and most timed checks have none.
+
+## Review of the three relaxed checks
+
+Another model compared them with the promises and the documents, by reading.
+
+- **The displaced withdrawal (c) is a bug, so its exemption is justified only while that is open.** `docs/on-chain.md` restores a withdrawal only while its inputs are unused,
+  but exit status 0 means "done", and `docs/approvals.md` says that a running node keeps a withdrawal in the mempool until it confirms. No funds are lost, and nothing is paid twice.
+  `onchain/withdrawal_cancels_evicted_withdrawal` is its expected failure. The exemption is also too wide: it accepts any spender of the input, including a funding, which the documents rule out. Only a claim needs it after a fix.
+- **A watchtower may continue after a failed write.** The rule that a failed write stops the process is stated for the stores of voters, the node and the gateway, and P6 needs a watchtower that keeps claiming.
+  But "it can rebuild those files" is wrong for `data/fee-budget.db`: a restart after a failed write forgets recent fees, so the watchtower can exceed `daily_fee_limit_sat`.
+  The runbook admits that for a damaged file, and no document does for a failed write. The check skips watchtowers entirely, so it does not require the logged error either.
+- **Close deadlines follow an amended `min_expiry_gap_blocks`.** That is right: `docs/on-chain.md` defines the 17 blocks as half of that setting.
+  But the check takes the largest value of the whole run, including later, superseded and refused amendments. So it can excuse a close up to 5 blocks early. It should use the values in force around the close.

@@ -1,5 +1,6 @@
 //! Commitments that the peer keeps in the mempool, at a feerate that is not mined.
 
+use bitcoin::OutPoint;
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{MempoolPolicy, TransactionReport};
@@ -48,6 +49,15 @@ async fn confirm_timeout(testbed: &Testbed, commitment: &TransactionReport, forw
     let htlc = find_output(commitment, OUTGOING_SAT);
     testbed
         .confirm_claim(&[htlc], forward.outgoing_expiry + 6)
+        .await;
+}
+
+/// Mines to the outgoing expiry of `forward`, and confirms the timeout of `htlc` at 1 sat/vB.
+async fn confirm_timeout_at_expiry(testbed: &Testbed, htlc: OutPoint, forward: TestForward) {
+    testbed.set_feerate(1).await;
+    testbed.mine_to_height(forward.outgoing_expiry).await;
+    testbed
+        .confirm_claim(&[htlc], forward.outgoing_expiry + 1)
         .await;
 }
 
@@ -119,7 +129,7 @@ async fn a_pinned_revoked_commitment_is_confirmed_and_punished() {
 #[tokio::test(flavor = "multi_thread")]
 async fn our_commitment_is_confirmed_through_the_carve_out() {
     let testbed = start_with_core_29(1).await;
-    testbed.start_forward().await;
+    let forward = testbed.start_forward().await;
     let commitment = testbed.force_close(testbed.outgoing).await;
     testbed
         .attach_descendants(testbed.outgoing, &commitment, MAX_DESCENDANT_COUNT)
@@ -133,6 +143,7 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
     let height = testbed.mine(1).await;
     testbed.wait_for_claim(&anchors, Some(first.txid)).await;
     testbed.confirm_claim(&anchors, height + 1).await;
+    confirm_timeout_at_expiry(&testbed, find_output(&commitment, OUTGOING_SAT), forward).await;
     testbed
         .check_final_balance(FAILED_BALANCE_SAT, 20_000)
         .await;
@@ -142,7 +153,7 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
     let testbed = Testbed::start(2).await;
-    testbed.send_forward(200_000, 0).await;
+    let forward = testbed.send_forward(200_000, 0).await;
     for _ in 0..24 {
         testbed.send_forward(2_000, 0).await;
     }
@@ -164,6 +175,7 @@ async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
     testbed
         .confirm_claim(&list_outputs(&commitment, ANCHOR_SAT), deadline)
         .await;
+    confirm_timeout_at_expiry(&testbed, find_output(&commitment, 200_000), forward).await;
     testbed
         .check_final_balance(FAILED_BALANCE_SAT, 120_000)
         .await;

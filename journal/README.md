@@ -118,6 +118,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [The promise check on separate machines](promise-check.md)
 - [The load check](load-check.md)
 - [Running the CI's jobs concurrently](parallel-ci.md)
+- [Tests that changed with format 6](format-6-test-changes.md)
 - [Races in the process tests](test-races.md)
 - [The manual, followed on separate machines](runbook-check.md)
 - [A fixture that can be resumed](stored-fixture.md)

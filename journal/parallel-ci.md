@@ -2,6 +2,7 @@
 
 The steps of `.ci/run` ran in turn, and took 1,729 to 1,907 s on 32 vCPUs. The target is 720 s from a fresh clone.
 A run of `e3115fe1` took **567 s** on 32 Intel Xeon vCPUs, from a fresh clone, with the tools and the crates' sources already downloaded.
+The next run of the same code took 507 s, and failed `node/switch_back_funds_forgotten_channel` and `operator/recovery_reports_wrong_destination`. Their causes are not known.
 
 The first guess was that concurrency suffices. It does not: the run needs over 300 CPU minutes, which is ten minutes of the whole machine.
 

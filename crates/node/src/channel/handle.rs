@@ -71,7 +71,7 @@ pub(crate) struct ChannelHandle {
 pub(super) struct Shared {
     pub state: Arc<SlotState>,
     pub mailbox: Vec<Input>,
-    /// The last connection on which the channel became usable.
+    /// The last connection on which we sent the first `channel_ready`, or the channel became usable.
     pub usable_connection: Option<Arc<Connection>>,
     pub created_at: Instant,
     pub is_shutting_down: bool,
@@ -255,7 +255,13 @@ impl ChannelHandle {
     /// Returns a new ticket, unless the channel cannot take another HTLC.
     pub fn allocate_ticket(&self) -> Result<Ticket, HtlcRefusal> {
         let mut shared = self.shared.lock();
-        if shared.get_phase() != ChannelPhase::Ready {
+        let accepts_offers = match shared.get_phase() {
+            ChannelPhase::Ready => true,
+            // Once it has our `channel_ready`, the peer may use the channel before `Ready` is certified.
+            ChannelPhase::Opening => shared.usable_connection.is_some(),
+            _ => false,
+        };
+        if !accepts_offers {
             return Err(HtlcRefusal::ChannelNotReady);
         }
         let offline_since = shared

@@ -206,10 +206,12 @@ impl ChannelTask {
                 return Ok(false);
             }
             let ready = self.build_ready()?;
+            let handle = self.handle.clone();
             let Some(session) = self.get_reestablished_session() else {
                 return Ok(false);
             };
             if !std::mem::replace(&mut session.has_sent_ready, true) {
+                handle.shared.lock().usable_connection = Some(session.connection.clone());
                 session.connection.send_message(ready);
             }
             let Some(remote_point) = session.ready_point else {

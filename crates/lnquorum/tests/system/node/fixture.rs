@@ -249,6 +249,13 @@ impl Fixture {
 
     /// Returns a usable channel that the peer funds.
     pub async fn open_from_peer(&self, peer_index: u32) -> ChannelId {
+        let channel_id = self.fund_from_peer(peer_index).await;
+        self.confirm_channel(channel_id).await;
+        channel_id
+    }
+
+    /// Returns a channel whose funding the peer has broadcast.
+    pub async fn fund_from_peer(&self, peer_index: u32) -> ChannelId {
         let request_id = self.allocate_id();
         let command = Command::OpenChannel {
             peer_index,
@@ -261,9 +268,7 @@ impl Fixture {
             matches!(event, ChannelEvent::Funded { request_id: Some(id), .. } if *id == request_id)
                 .then_some(channel_id)
         };
-        let channel_id = self.wait_for_event("funding_signed", select).await;
-        self.confirm_channel(channel_id).await;
-        channel_id
+        self.wait_for_event("funding_signed", select).await
     }
 
     pub async fn confirm_channel(&self, channel_id: ChannelId) {

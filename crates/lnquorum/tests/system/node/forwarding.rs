@@ -2,9 +2,11 @@
 
 use bitcoin::FeeRate;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{ChannelAction, Forward, HtlcChange, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+use super::proxy::Sender;
 
 type ForwardEdit = fn(&mut Forward);
 
@@ -55,6 +57,31 @@ async fn invalid_forwards_are_failed_back_and_block_no_other() {
         HtlcChange::Failed
     );
     fixture.check_forwarding().await;
+}
+
+#[tokio::test]
+async fn forward_waits_for_a_channel_that_has_sent_channel_ready() {
+    let fixture = Fixture::start().await;
+    let channel_id = fixture.fund_from_peer(1).await;
+    let [node_ready, peer_ready] = [Sender::Node, Sender::Peer]
+        .map(|sender| (fixture.proxy).intercept_message(sender, channel_id, "channel_ready"));
+    fixture.ledger.mine(3).await.unwrap();
+    node_ready.await.deliver();
+    let peer_ready = peer_ready.await;
+    let forward_payment = async || {
+        let mut payment = fixture.build_forward(Resolution::Fulfill).await;
+        payment.forward.as_mut().unwrap().channel_id = channel_id;
+        (fixture.wait_for_outcome(fixture.send_payment(payment).await)).await
+    };
+
+    // The offer is queued, and cancelled at its timeout.
+    assert_eq!(forward_payment().await, HtlcChange::Failed);
+    let log = std::fs::read_to_string(fixture.cluster.get_log_path(Process::Node)).unwrap();
+    assert!(!log.contains("channel_not_ready"), "{log}");
+
+    peer_ready.deliver();
+    fixture.wait_until_idle(channel_id, 0).await;
+    assert_eq!(forward_payment().await, HtlcChange::Fulfilled);
 }
 
 #[tokio::test]

@@ -49,6 +49,18 @@ pub struct CoordinatorConfig {
     pub voters: BTreeMap<Name, String>,
     /// The addresses of the reference node.
     pub node: Option<NodeConfig>,
+    /// The link to the second host of the node or the gateway. A lone host has none.
+    pub failover: Option<FailoverConfig>,
+}
+
+/// The link between the two hosts that have the node's key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FailoverConfig {
+    /// Where the other host connects.
+    pub listen: SocketAddr,
+    /// `host:port` of the other host's `listen`.
+    pub other_host: String,
 }
 
 /// The addresses of the reference node.
@@ -157,6 +169,10 @@ impl CoordinatorConfig {
                 return Err(format!("voters.{name}: the manifest has no such voter"));
             }
             parse_port(address).map_err(|reason| format!("voters.{name}: {reason}"))?;
+        }
+        if let Some(failover) = &self.failover {
+            parse_port(&failover.other_host)
+                .map_err(|reason| format!("failover.other_host: {reason}"))?;
         }
         if let Some(node) = &self.node
             && node.limits.nonce_pool_size > MAX_NONCE_POOL_SIZE

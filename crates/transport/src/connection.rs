@@ -67,6 +67,12 @@ struct QueuedFrames {
 }
 
 impl Connection {
+    /// Starts a connection without TLS on a `stream` within this process, for a simulation.
+    pub fn from_stream(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
+        let (closed, limits) = (CancellationToken::new(), Limits::default());
+        Self::start(stream, Arc::default(), PeerKey::default(), closed, limits)
+    }
+
     pub(crate) fn start(
         stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
         has_socket_bytes: Arc<AtomicBool>,

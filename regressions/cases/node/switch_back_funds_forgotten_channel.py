@@ -7,17 +7,34 @@ forgets the channel. Then the first host returns. With --control no standby runs
 import os
 import shutil
 import signal
+import struct
 from contextlib import suppress
 
 from checks import CheckError
 from node_harness import poll_until
 from onchain_harness import ClaimingChannel, run_check, wait_until
-from wire_channel import FUNDING_SIGNED
+from peer import PEER
+from wire_channel import CHANNEL_REESTABLISH, ERROR, FUNDING_SIGNED
 from wire_setup import start_opening
 
 
 def measure_log(cluster):
     return max(path.stat().st_mtime_ns for path in (cluster.node_directory / "data/client").glob("*.db-wal"))
+
+
+def is_denied(channel):
+    """Tells whether the node answers `channel_reestablish` with `error`.
+
+    `channel list` would not do: it also lacks a channel whose opening step the node has yet to finish.
+    """
+    channel.socket.close()
+    point = channel.peer.parties[PEER].points[0]
+    # A node without an update quorum drops the connection.
+    with suppress(CheckError, OSError):
+        channel.connect_node()
+        channel.send_message(CHANNEL_REESTABLISH, channel.channel_id, struct.pack(">QQ", 1, 0), bytes(32), point)
+        return int.from_bytes(channel.read_frame()[:2]) == ERROR
+    return False
 
 
 def check_funding(cluster, is_control):
@@ -44,7 +61,7 @@ def check_funding(cluster, is_control):
         data_directory, first_directory = cluster.node_directory / "data", cluster.directory / "first-data"
         data_directory.rename(first_directory)
         cluster.start_node()
-        wait_until(lambda: not cluster.call_node("list_channels"), "a standby without the channel")
+        wait_until(lambda: is_denied(channel), "a standby that denies the channel")
         cluster.kill_participant("node")
         shutil.rmtree(data_directory)
         first_directory.rename(data_directory)
@@ -53,7 +70,7 @@ def check_funding(cluster, is_control):
     def is_funded():
         return cluster.call_ledger("simgettransaction", channel.peer.funding_txid[::-1].hex()) is not None
 
-    wait_until(lambda: is_funded() or not cluster.call_node("list_channels"), "a funded or forgotten channel")
+    wait_until(lambda: is_funded() or (not is_control and is_denied(channel)), "a funded or denied channel")
     return is_funded() == is_control, f"is_funded={is_control}", f"is_funded={is_funded()}"
 
 

@@ -4,9 +4,21 @@ The first payout is still in the mempool when the new plan is approved.
 With --control the first plan is approved and submitted, but never swept.
 """
 
+import json
+
 from deployment import DESTINATION, VOTERS, run_check, wait_until
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
+
+
+def list_unpaid_outputs(cluster, sweep_name):
+    """Lists the outputs of the accounts whose spend in the mempool is not a payout of process `sweep_name`.
+
+    Each account and each range of values has its own payout, so their number says nothing.
+    """
+    sweep_log = cluster.read_file(f"logs/{sweep_name}.log")
+    outputs = json.loads(cluster.require_success("wallet outputs --dir device0 --json"))
+    return [output for output in outputs if f"txid={output['spending_txid']}" not in sweep_log]
 
 
 def check_changed_destination(cluster, is_control):
@@ -18,14 +30,14 @@ def check_changed_destination(cluster, is_control):
     cluster.require_success("approval submit --dir device0 old.proposal")
     if not is_control:
         cluster.start_process("old-sweep", "recover sweep --slot-count 0 --dir rescue --plan old.proposal")
-        assert wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"] == 2)
+        assert wait_until(lambda: not list_unpaid_outputs(cluster, "old-sweep"), 60)
         cluster.stop_processes(["old-sweep"])
 
     # docs/recovery.md, "The destination must change"
     cluster.require_success(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
     cluster.approve_proposal("new.proposal")
     cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan new.proposal")
-    wait_until(lambda: cluster.read_file("logs/sweep.log").count("paid the wallet") == 2, 60)
+    wait_until(lambda: not list_unpaid_outputs(cluster, "sweep"), 60)
     status = cluster.mine_until_exit("sweep", 40, 0.5)
     last_line = cluster.read_file("logs/sweep.log").splitlines()[-1]
     old_sat, new_sat = cluster.get_balance(DESTINATION), cluster.get_balance(NEW_DESTINATION)

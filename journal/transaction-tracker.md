@@ -57,8 +57,10 @@ Core skips the peers that it has already told, so an announcement reaches only n
 ## Wrong guesses
 
 - That a tracked withdrawal should lease its inputs, as a funding does. A claim with a deadline could then not take them.
-- That a check at each block suffices. A `channel open` before the next block took an evicted withdrawal's input, so it was never paid. Withdrawals are now checked before a funding's inputs are selected
-  (`onchain/funding_cancels_evicted_withdrawal`, `gateway/evicted_withdrawal_frees_its_input`).
+- That a check at each block suffices. A `channel open` before the next block took an evicted withdrawal's input, so it was never paid. So withdrawals were restored before a funding's inputs were selected.
+- That this restoration suffices. It missed a second withdrawal, and a real mempool refuses what it has just evicted for its feerate. Fundings and withdrawals now skip or refuse the inputs of a tracked withdrawal, which needs no call
+  (`onchain/funding_cancels_evicted_withdrawal`, `onchain/withdrawal_cancels_evicted_withdrawal`, `gateway/evicted_withdrawal_frees_its_input`).
+  Exit status 3 until a confirmation would also cover a claim and a restart, but changes what every script sees.
 - That the node never announced a reorganized mutual close. Its task resumes and does, so the first version of that case passed on the old programs. A watchtower did not.
 - Three cases used an eviction to free a transaction's inputs, and failed because the tracker restored it. They now restart the node after the eviction.
 

@@ -118,6 +118,7 @@ impl From<WithdrawalError> for CallError {
             | WithdrawalError::Expired
             | WithdrawalError::Unknown(_)
             | WithdrawalError::ReservedByFunding(_)
+            | WithdrawalError::ReservedByWithdrawal(_)
             | WithdrawalError::Reserved => Code::Unavailable,
             WithdrawalError::Conflict { .. } => Code::FailedPrecondition,
         };

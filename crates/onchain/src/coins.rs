@@ -95,6 +95,8 @@ pub(super) struct Lease {
     /// Limits [`Self::select_inputs`].
     pub limit: SpendingLimit,
     pub max_input_count: usize,
+    /// [`Self::select_inputs`] treats these as spent.
+    pub excluded_outpoints: BTreeSet<OutPoint>,
     unconfirmed: BTreeMap<OutPoint, Change>,
 }
 
@@ -167,6 +169,7 @@ impl Coins {
             inputs,
             limit: SpendingLimit::All,
             max_input_count: MAX_SELECTED_COUNT,
+            excluded_outpoints: BTreeSet::new(),
             unconfirmed: BTreeMap::new(),
         }
     }
@@ -413,7 +416,7 @@ impl Lease {
                 Err(_) if unconfirmed != Unconfirmed::NeverWithLedgerCheck => true,
                 result => result?,
             };
-            if !is_spendable {
+            if !is_spendable || self.excluded_outpoints.contains(&input.outpoint) {
                 self.inputs.pop();
                 self.coins.pool.lock().leased.remove(&input.outpoint);
             }

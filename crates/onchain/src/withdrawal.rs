@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_ledger::{FeeEstimate, RpcError, error_code};
-use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
+use lnquorum_protocol::spend::{Account, ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
@@ -58,6 +58,11 @@ pub enum WithdrawalError {
         "the unconfirmed funding {0} has reserved an input of the withdrawal; `channel close --force` releases it if the ledger refuses that funding; a repetition pays nothing twice"
     )]
     ReservedByFunding(Txid),
+    /// The evicted withdrawal with this id spends one of the inputs, and the tracker restores it.
+    #[error(
+        "the unconfirmed withdrawal {0} has reserved an input of this one; repeat it to raise its fee, or cancel it with a withdrawal to the fee reserve's address; a repetition pays nothing twice"
+    )]
+    ReservedByWithdrawal(Txid),
     /// A concurrent call, which can be one for the same withdrawal, uses one of the inputs.
     #[error(
         "a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
@@ -272,6 +277,10 @@ impl Wallet {
                     replaced,
                 )
                 .await?;
+            // The lease of `result` now keeps a concurrent withdrawal from these inputs.
+            if replaced.is_none() {
+                self.check_unreserved(withdrawal, part)?;
+            }
             signed.extend(result.map(|result| (part, status, replaced, result)));
         }
         for (part, status, replaced, (transaction, mut lease)) in signed {
@@ -294,6 +303,22 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    /// Refuses to cancel an evicted withdrawal, unless `withdrawal` pays the fee reserve for that purpose.
+    fn check_unreserved(
+        &self,
+        withdrawal: &Withdrawal,
+        part: &WithdrawalPart,
+    ) -> Result<(), WithdrawalError> {
+        let reserved = self.list_withdrawal_inputs(Some(withdrawal.lock_time));
+        let reserve_script = &self.get_coins(Account::FeeReserve).script;
+        match (part.inputs.iter()).find_map(|input| reserved.get(&input.outpoint)) {
+            Some(&txid) if withdrawal.script_pubkey != *reserve_script => {
+                Err(WithdrawalError::ReservedByWithdrawal(txid))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns `None` if the mempool's transaction `replaced` pays enough, or all that is allowed.

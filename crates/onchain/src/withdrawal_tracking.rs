@@ -1,9 +1,9 @@
 //! Keeps a withdrawal tracked until it confirms, whichever process has broadcast it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use bitcoin::Transaction;
+use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_ledger::{LedgerView, RpcError};
 use lnquorum_protocol::Withdrawal;
 use lnquorum_protocol::spend::Account;
@@ -46,10 +46,19 @@ impl Wallet {
         TrackedSpend::new(transaction, ConflictPolicy::Yield, Arc::new(owner))
     }
 
-    /// Returns the evicted withdrawals to the mempool now. Call it before the selection of a funding's
-    /// inputs, which would otherwise take theirs. One that the ledger rejects blocks no funding.
-    pub async fn restore_withdrawals(&self) {
-        self.tracker.check_spends(Withdrawal::LOCK_TIMES).await;
+    /// Returns the tracked withdrawal that spends each outpoint, except the one with `own_lock_time`.
+    /// No funding and no other withdrawal may take these inputs, also while the mempool lacks their spend.
+    pub fn list_withdrawal_inputs(&self, own_lock_time: Option<u32>) -> HashMap<OutPoint, Txid> {
+        let mut inputs = HashMap::new();
+        for transaction in self.tracker.list_restored_transactions() {
+            let lock_time = transaction.lock_time.to_consensus_u32();
+            if Withdrawal::LOCK_TIMES.contains(&lock_time) && Some(lock_time) != own_lock_time {
+                let txid = transaction.compute_txid();
+                inputs
+                    .extend((transaction.input.iter()).map(|input| (input.previous_output, txid)));
+            }
+        }
+        inputs
     }
 
     /// Looks for untracked withdrawals in the mempool at each block, until the future is dropped.

@@ -16,8 +16,12 @@ def check_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(100_000,) * 257)
     path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
     _, wallet_txid, reserve_txid = run_withdrawal(path).stdout.split()
+    # A running node would keep the inputs for the evicted withdrawal.
+    cluster.stop_processes(["node"])
     for txid in [reserve_txid] if is_control else [reserve_txid, wallet_txid]:
         cluster.call_ledger("simevict", txid)
+    cluster.start_participants(["node"])
+    assert cluster.wait_until_healthy()
     other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --fee-reserve --amount-sat 50000")
     # Its transfer spends the input.
     assert "once it confirms" in run_withdrawal(other_path).stderr

@@ -19,7 +19,11 @@ def check_withdrawal(cluster, is_control):
     path = cluster.approve_act(act)
     txid = run_withdrawal(path).stdout.strip()
     transaction = cluster.call_ledger("getrawtransaction", txid)
+    # A running node would keep the inputs for the evicted withdrawal.
+    cluster.stop_processes(["node"])
     cluster.call_ledger("simevict", txid)
+    cluster.start_participants(["node"])
+    assert cluster.wait_until_healthy()
     other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 500000")
     assert run_withdrawal(other_path).status == 0
     if is_control:

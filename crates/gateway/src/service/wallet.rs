@@ -20,14 +20,14 @@ impl Service {
         _: proto::ListOutputsRequest,
     ) -> CallResult<proto::ListOutputsResponse> {
         self.require_wallet_view().await?;
-        self.onchain.get_wallet().restore_withdrawals().await;
         let outputs = self
             .follower
             .list_account_outputs(self.client.cluster(), &Account::ALL);
         let mut response = proto::ListOutputsResponse::default();
-        let funding_txids = self.onchain.get_wallet().list_funding_inputs();
+        let mut reserving_txids = self.onchain.get_wallet().list_withdrawal_inputs(None);
+        reserving_txids.extend(self.onchain.get_wallet().list_funding_inputs());
         for output in outputs.await.map_err(OnChainError::from)? {
-            let funding_txid = funding_txids.get(&output.input.outpoint).copied();
+            let reserving_txid = reserving_txids.get(&output.input.outpoint).copied();
             let list = match output.account {
                 Account::Wallet => &mut response.wallet,
                 _ => &mut response.fee_reserve,
@@ -37,7 +37,7 @@ impl Service {
                     outpoint: Some(format_outpoint(output.input.outpoint)),
                     value_sat: output.input.value_sat,
                 }),
-                spending_txid: format_optional_txid(output.spending_txid.or(funding_txid)),
+                spending_txid: format_optional_txid(output.spending_txid.or(reserving_txid)),
             });
         }
         Ok(response)

@@ -255,6 +255,7 @@ impl From<WithdrawalError> for ControlError {
             | WithdrawalError::Expired
             | WithdrawalError::Unknown(_)
             | WithdrawalError::ReservedByFunding(_)
+            | WithdrawalError::ReservedByWithdrawal(_)
             | WithdrawalError::Reserved => Self::Pending(error.to_string()),
             WithdrawalError::WrongAct | WithdrawalError::Conflict { .. } => {
                 Self::Refused(error.to_string())

@@ -13,12 +13,10 @@ mod snapshot;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use lnquorum_ledger::{Follower, LedgerView, RpcError};
 use parking_lot::Mutex;
@@ -210,21 +208,13 @@ impl Tracker {
         Vec::from_iter(entries.values().flat_map(|entry| entry.spend.txids.clone()))
     }
 
-    /// Checks the transactions whose lock time is one of `lock_times`, without waiting for a block.
-    pub(crate) async fn check_spends(&self, lock_times: impl RangeBounds<u32>) {
-        let is_selected = |entry: &&Entry| {
-            lock_times.contains(
-                &entry.spend.versions[0]
-                    .transaction
-                    .lock_time
-                    .to_consensus_u32(),
-            )
-        };
-        let checks = Vec::from_iter(
-            (self.entries.lock().values().filter(is_selected))
-                .map(|entry| self.check_spend(entry.spend.clone())),
-        );
-        join_all(checks).await;
+    /// Lists the preferred version of each tracked transaction whose restoration is not denied.
+    pub(crate) fn list_restored_transactions(&self) -> Vec<Transaction> {
+        let entries = self.entries.lock();
+        (entries.values().map(|entry| &entry.spend))
+            .filter(|spend| spend.owner.get_restoration() != Restoration::Denied)
+            .map(|spend| spend.versions[0].transaction.clone())
+            .collect()
     }
 
     /// Checks each transaction at each block, until the future is dropped.

@@ -150,7 +150,7 @@ A later row overrides an earlier one, and the README's known issues override bot
 | receipts | Clients and connectors 5 | a watchtower keeps a preimage only in memory | fixed | `watchtower_gives_the_voters_a_preimage_that_a_close_reveals`, with a confirmed claim. One in the mempool raises the same event. |
 | receipts | Clients and connectors 8 | a stale verdict on the watchtowers settles invoices | refuted | By reading: the verdict is kept only without a height from K voters, and `accept_payment_part` then returns `Missing::Ledger` before it consults the verdict. |
 | receipts | e013e54 | two cancellations and one release count as released | fixed | Cancellations and assumed releases no longer exist: `recovery_is_told_which_receipts_have_fewer_than_k_records`, and README 7. |
-| recovery | README 9, A15 | disjoint recoveries share a nonce | fixed for new clusters; open for upgraded ones | A new roster with N ≥ 2K forbids merged steps: `new_cluster_with_two_disjoint_sets_of_k_devices_has_no_merged_steps`, `disjoint_recoveries_sign_at_most_one_version`. In an upgraded cluster that would strand a pending merged step (by reading); `disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version` is expected to fail. |
+| recovery | README 9, A15 | disjoint recoveries share a nonce | fixed; a limit until the first step after an upgrade | A new roster with N ≥ 2K forbids merged steps: `new_cluster_with_two_disjoint_sets_of_k_devices_has_no_merged_steps`, `disjoint_recoveries_sign_at_most_one_version`. In an upgraded cluster that would strand a pending merged step (by reading); `disjoint_recoveries_before_the_first_step_after_an_upgrade_sign_at_most_one_version` is expected to fail. |
 | recovery | A15, second part | a close under format 2's smaller quorum is unknown to K devices | not tried | |
 | recovery | A16 | a plan binds devices before its approval | fixed | Earlier; `only_a_console_binds_its_device_to_a_version` passes, and covers the hostile tool. An unapproved plan binds nothing, so `--source` can replace it (by reading). |
 | recovery | README 14 | a second set refuses the approved version | fixed in part; open | `second_recovery_signs_a_bound_version_whose_sibling_is_certified`, `second_recovery_binds_a_version_that_has_confirmed`. A lock or a later vote on the sibling still blocks an unconfirmed version: `second_recovery_binds_an_unconfirmed_version_despite_a_close_vote` is expected to fail. So do two consoles' approvals of different versions (by reading). |
@@ -585,7 +585,7 @@ A later row overrides an earlier one, and the README's known issues override bot
 | recovery | large_stall | merged inputs make a large payout irreplaceable | fixed | `operator/merged_inputs_make_payout_irreplaceable`. |
 | recovery | rise_between | a rise between the payouts leaves 1,000,000 sat | fixed | `operator/small_payout_misses_low_feerate`. |
 | recovery | README 7 | `sweep` leaves marginal outputs | open | O12 allows them in a payout of large inputs, so a fix is possible at a constant feerate. By calculation, many of them lose far more after a rise, because a replacement pays the first fee even without them. No new attempt; `operator/sweep_omits_small_outputs` is expected to fail. |
-| recovery | README 6 | nonce reuse in upgraded clusters with N ≥ 2K | open | By reading, no small sound fix exists. K devices cannot tell a disjoint recovery from lost voters, so refusing an uncertified version breaks P7, and signing the certified one risks a revoked commitment. `disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version` is expected to fail. |
+| recovery | README 6 | nonce reuse in upgraded clusters with N ≥ 2K | [fixed](disjoint-recoveries-share-a-nonce.md); a limit until the first step after an upgrade | Until then K devices cannot tell a disjoint recovery from lost voters, so refusing an uncertified version breaks P7, and signing the certified one risks a revoked commitment. `disjoint_recoveries_before_the_first_step_after_an_upgrade_sign_at_most_one_version` is expected to fail. |
 | recovery | lead | `--drain-early` with an unresolved channel and a deposit in each block | fixed | Reproduced; `operator/deposits_postpone_small_payout`. As its help says, the option can leave a close without a fee input: `sweep` then asks for a deposit. A payout now omits an input that a claim has spent since the listing. |
 | recovery | lead | a recovery's start with thousands of channels with incoming HTLCs | refuted | One run with 2,000 channels, each with a held incoming and outgoing HTLC of 2,400 sat: `sweep` reported after 4 s, and all were closed after 20 s. They had no receipts or preimages, and the run stopped after the closes. |
 | receipts | find | watchtower claims after a failed part | fixed | `node/watchtower_claims_after_failed_part` and `part_is_listed_as_expiring_only_if_no_reader_can_disclose` fail without the fix. |

@@ -169,6 +169,9 @@ impl Hold {
         cluster: &Cluster,
         parent: &CertifiedState,
     ) -> Result<ClosingVersion, Refusal> {
+        if parent.state.get_channel()?.extension.has_no_merged_child {
+            return Err(Refusal::Invalid(InvalidRequest::UncertifiedVersion));
+        }
         let settings = match self
             .amendment
             .as_ref()

@@ -8,7 +8,6 @@ import time
 
 from onchain_harness import ClaimingChannel, accept_channel_ignoring_errors, mine_until_confirmed, run_check
 
-EXPECTED_FAILURE = r"is_confirmed=False, .*rule console_approval"
 APPROVAL_LIFETIME_S = 20
 
 

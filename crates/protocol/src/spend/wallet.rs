@@ -76,12 +76,9 @@ pub(super) fn draft_funding(
             format_args!("slot {slot}, which a rotation has abandoned"),
         )?;
         if state.get_next_local_number() == 0 {
-            // Without a certified commitment the peer could hold the funds forever.
+            // Without a certified commitment the peer could hold the funds forever. Its step has also
+            // checked the expiry of a push's approval.
             return Err(Missing::State(slot).into());
-        }
-        // The check before the peer's commitment 0 does not suffice: `Ready` needs no proof of it.
-        if let Some(expires_at_s) = channel.setup.push_expires_at_s {
-            check_expiry(expires_at_s, validation_context.now_s)?;
         }
         has_timelock |= channel.extension.has_funding_timelock;
         outputs.push(channel.setup.context.build_funding_output());

@@ -92,7 +92,7 @@ pub struct FundingTerms {
 }
 
 /// The part of a [`Channel`] that is encoded only if it differs from the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ChannelExtension {
     /// The most of the peer's funds that one of its commitments leaves to fees and trimmed HTLCs,
     /// or 0 if that never exceeded `max_dust_exposure_sat`.
@@ -102,6 +102,9 @@ pub struct ChannelExtension {
     /// Whether we fund it with a transaction that spends an output 0 only once that is confirmed.
     /// Formats 1 and 2 certified funding txids without that timelock.
     pub has_funding_timelock: bool,
+    /// Whether the voters that certified this state refuse merged steps, although the roster allows them.
+    /// No such step then follows it, so no ballot and no recovery signs an uncertified version.
+    pub has_no_merged_child: bool,
 }
 
 /// How far a channel has come.

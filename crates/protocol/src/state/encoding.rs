@@ -17,6 +17,10 @@ const FUNDING_TERMS_TAG: u8 = 3;
 /// Precedes the budgets and the plan of fee outputs, if the state has either. The channel's tag follows them.
 const BUDGETS_TAG: u8 = 4;
 
+/// The bits in the last byte of a [`ChannelExtension`]. Before format 6, that byte had only the first.
+const FUNDING_TIMELOCK_BIT: u8 = 1;
+const NO_MERGED_CHILD_BIT: u8 = 2;
+
 macro_rules! define_state_encoding {
     ($($field:ident),*) => {
         impl BorshSerialize for SlotState {
@@ -63,6 +67,30 @@ define_state_encoding!(
     points,
     earlier_point
 );
+
+impl BorshSerialize for ChannelExtension {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = (u8::from(self.has_funding_timelock) * FUNDING_TIMELOCK_BIT)
+            | (u8::from(self.has_no_merged_child) * NO_MERGED_CHILD_BIT);
+        (self.peak_fee_exposure_sat, self.has_sent_shutdown, flags).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChannelExtension {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (peak_fee_exposure_sat, has_sent_shutdown, flags): (_, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !(FUNDING_TIMELOCK_BIT | NO_MERGED_CHILD_BIT) != 0 {
+            return Err(build_error(format!("unknown channel flags {flags:#04x}")));
+        }
+        Ok(Self {
+            peak_fee_exposure_sat,
+            has_sent_shutdown,
+            has_funding_timelock: flags & FUNDING_TIMELOCK_BIT != 0,
+            has_no_merged_child: flags & NO_MERGED_CHILD_BIT != 0,
+        })
+    }
+}
 
 fn build_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)

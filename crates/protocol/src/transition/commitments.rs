@@ -9,7 +9,8 @@ use lnquorum_crypto::Point;
 use super::fees::record_fee_exposure;
 use super::opening::require_initial_commitments;
 use super::{
-    CryptographicCheck, Draft, Effects, RuleSet, get_channel, refuse_order, require_phase,
+    CryptographicCheck, Draft, Effects, LinkCheck, RuleSet, get_channel, refuse_order,
+    require_phase,
 };
 use crate::history::{HistoryEntry, HtlcRecord};
 use crate::{
@@ -154,6 +155,10 @@ impl Draft<'_> {
             signatures.htlc_signatures.len(),
             2 * MAX_HTLC_COUNT,
         )?;
+        // The devices sign the funding at any time after this step, so an evicted one can return.
+        if let Some(expires_at_s) = channel.setup.push_expires_at_s.filter(|_| number == 0) {
+            (self.effects.link_checks).push(LinkCheck::PushExpiry(expires_at_s));
+        }
         channel.local_versions.push(signatures.clone());
         advance_updates(channel, Side::Local, Stage::Acknowledged, Stage::Returned);
         self.apply_updates(Side::Remote, updates, |()| HtlcRouting::Incoming(None))?;

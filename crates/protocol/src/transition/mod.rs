@@ -166,6 +166,11 @@ impl Transition {
             }
         };
         state.settings_version = settings.version;
+        if let Some(channel) = &mut state.channel {
+            channel.extension.has_no_merged_child = rules == RuleSet::Current
+                && cluster.quorums().allows_merged_steps
+                && !cluster.allows_new_merged_steps();
+        }
         release_spare_capacity(&mut state);
         let header = StepHeader {
             slot,

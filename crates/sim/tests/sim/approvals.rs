@@ -271,9 +271,9 @@ fn frozen_device_reports_its_channels_despite_an_unreadable_archived_state() {
     );
 }
 
-/// `Ready` does not show that the peer's commitment 0 was signed before the approval expired.
-#[test]
-fn channel_with_an_expired_push_approval_is_not_funded() {
+/// Opens a channel whose push approval expires after 60 s, and holds commitment 0 after `hold_delay_s`.
+/// Returns the rule that refuses the hold, and whether the devices sign the funding 60 s later.
+fn fund_push_channel(hold_delay_s: u64) -> (Option<Rule>, bool) {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
     let input = deposit_to_wallet(&cluster);
@@ -298,10 +298,22 @@ fn channel_with_an_expired_push_approval_is_not_funded() {
     };
     opening.push_approval = Some(cluster.keys.approve_act(push, ClusterKeys::NOW_S + 60));
     (node.submit(1, vec![Operation::Open(Box::new(opening))])).unwrap();
-    channel.hold_local(node, Vec::new()).unwrap();
+    advance_clocks(&cluster, hold_delay_s);
+    let error = channel.hold_local(node, Vec::new()).err();
 
     advance_clocks(&cluster, 60);
     let request = build_spend(Purpose::Funding(vec![1]), input);
-    let error = (node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S)).unwrap_err();
-    assert_eq!(error.get_rule(), Some(Rule::ConsoleApproval));
+    let funding = node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S);
+    (error.and_then(|error| error.get_rule()), funding.is_ok())
+}
+
+/// The node has not asked for the peer's commitment 0, whose signature also checks the expiry.
+#[test]
+fn channel_with_an_expired_push_approval_is_not_funded() {
+    assert_eq!(fund_push_channel(60), (Some(Rule::ConsoleApproval), false));
+}
+
+#[test]
+fn channel_that_opened_before_its_push_approval_expired_is_funded_afterwards() {
+    assert_eq!(fund_push_channel(59), (None, true));
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
     Act, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId, Evidence,
-    Freeze, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule, RuleSet,
-    SlotReport, Update, VoterIndex,
+    Freeze, InvalidRequest, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule,
+    RuleSet, SlotReport, Update, Vote, VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::verify_scripts;
@@ -596,7 +596,7 @@ fn second_recovery_binds_a_version_that_has_confirmed() {
     assert_eq!(response, Response::Refused(Refusal::Conflict));
 }
 
-/// An open bug; see `journal/bugs/second-recovery-set-cannot-plan.md`.
+/// A limit of the design; see `journal/bugs/second-recovery-set-cannot-plan.md`.
 #[test]
 #[should_panic(expected = "left: Refused(Conflict)")]
 fn second_recovery_binds_an_unconfirmed_version_despite_a_close_vote() {
@@ -645,14 +645,76 @@ fn disjoint_recoveries_sign_at_most_one_version() {
     assert_eq!(first, second);
 }
 
-/// An open bug; see `journal/bugs/disjoint-recoveries-share-a-nonce.md`. No device has voted on either version.
+/// Returns a 3-of-7 cluster whose roster allows merged steps, and whose channel has a state of format 5.
+fn start_upgraded_cluster() -> Fixture {
+    let mut fixture = Fixture::start_with_shape((3, 7, 0));
+    let node = &mut fixture.node;
+    node.colluders.clear();
+    node.targets = (0..7).collect();
+    let operations = vec![Operation::RaiseTicketFloor(0)];
+    let mut step = node.prepare_step_under(SLOT, operations, RuleSet::Format5);
+    step.statements = Arc::new(forge_stored_votes(&fixture.cluster, &step).to_vec());
+    let votes = node.collect_votes(&step);
+    let certified = node.certify_step(&step, &votes).unwrap();
+    node.deliver_certificate(&certified);
+    fixture
+}
+
+/// Returns the votes that devices 0 to 2 would have cast on `step` before an upgrade.
+fn forge_stored_votes(cluster: &InProcessCluster, step: &PreparedStep) -> [Vote; 3] {
+    [0, 1, 2].map(|voter| {
+        let colluder = cluster.keys.create_colluder(voter).unwrap();
+        colluder.vote_on_step(step.signed.step.header).vote
+    })
+}
+
+/// Returns a hostile recovery tool's proposal of a version on which no device has voted.
+fn build_unvoted_version(fixture: &mut Fixture) -> BallotProposal {
+    fixture.prepare_merged_step(false).1
+}
+
+#[test]
+fn upgraded_cluster_signs_no_uncertified_version_after_one_step() {
+    let mut fixture = start_upgraded_cluster();
+    let on_old_state = build_unvoted_version(&mut fixture);
+    fixture.node.targets = (0..7).collect();
+    (fixture
+        .node
+        .submit(SLOT, vec![Operation::RaiseTicketFloor(0)]))
+    .unwrap();
+    let on_new_state = build_unvoted_version(&mut fixture);
+
+    let entries = fixture.node.enter_ballot(SLOT, &[]).unwrap();
+    for proposal in [&on_old_state, &on_new_state] {
+        assert!((fixture.node.prepare_ballot(1, proposal, entries.clone())).is_err());
+    }
+    let certified = fixture.node.certified[&SLOT].clone();
+    let hold = None;
+    let certified_version = BallotProposal::Fresh { certified, hold };
+    let [first, second] = [[0, 1, 2], [3, 4, 5]].map(|devices| {
+        let mut recovery = fixture.freeze_devices(devices);
+        for device in devices {
+            assert_eq!(
+                propose_version(&mut recovery, device, &on_old_state),
+                Response::Refused(Refusal::Conflict)
+            );
+            assert_eq!(
+                propose_version(&mut recovery, device, &on_new_state),
+                Response::Refused(Refusal::Invalid(InvalidRequest::UncertifiedVersion))
+            );
+        }
+        (recovery.sign_close(&fixture.submit_plan(devices, &certified_version))).unwrap()
+    });
+    assert_eq!(first, second);
+}
+
+/// A limit of the design; see `docs/security.md`. A merged step of format 5 may follow this state.
 #[test]
 #[should_panic(expected = "two versions are signed with one nonce")]
-fn disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version() {
-    let mut fixture = Fixture::start_with_shape((3, 7, 0));
-    fixture.node.colluders.clear();
+fn disjoint_recoveries_before_the_first_step_after_an_upgrade_sign_at_most_one_version() {
+    let mut fixture = start_upgraded_cluster();
     let versions =
-        [[0, 1, 2], [3, 4, 5]].map(|devices| (devices, fixture.prepare_merged_step(false).1));
+        [[0, 1, 2], [3, 4, 5]].map(|devices| (devices, build_unvoted_version(&mut fixture)));
     let [first, second] = versions.map(|(devices, proposal)| {
         let mut recovery = fixture.freeze_devices(devices);
         for device in devices {
@@ -671,18 +733,12 @@ fn disjoint_recoveries_of_an_upgraded_cluster_sign_at_most_one_version() {
 /// Such a cluster keeps its ballots, for the merged steps that were pending at the upgrade.
 #[test]
 fn upgraded_cluster_with_disjoint_sets_of_k_devices_takes_only_stored_merged_steps() {
-    let mut fixture = Fixture::start_with_shape((3, 7, 0));
+    let mut fixture = start_upgraded_cluster();
     let node = &mut fixture.node;
-    node.colluders.clear();
-    node.targets = (0..7).collect();
     let operations = (fixture.channel.build_merged_step(node, false, Vec::new())).unwrap();
     assert!(node.prepare_step(SLOT, operations.clone()).state.is_err());
     let mut step = node.prepare_step_under(SLOT, operations, RuleSet::Format5);
-    let vote_on_step = |voter| {
-        let colluder = fixture.cluster.keys.create_colluder(voter).unwrap();
-        colluder.vote_on_step(step.signed.step.header).vote
-    };
-    let votes = [0, 1, 2].map(vote_on_step);
+    let votes = forge_stored_votes(&fixture.cluster, &step);
     // Only K votes show that an honest voter has stored the step.
     for (stored_count, expected_count) in [(0, 0), (2, 0), (3, 7)] {
         step.statements = Arc::new(votes[..stored_count].to_vec());

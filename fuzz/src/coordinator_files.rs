@@ -146,8 +146,8 @@ pub fn load_ledger_index(bytes: &[u8]) -> Option<()> {
             outpoints.extend(outputs.into_iter().map(|(outpoint, _)| outpoint));
         }
         for outpoint in &outpoints {
-            follower.get_unspent_output(outpoint);
-            follower.get_spend(outpoint);
+            follower.get_unspent_output(outpoint).into_found();
+            follower.get_spend(outpoint).into_found();
             follower.unwatch_outpoint(outpoint);
         }
         follower.get_progress();

@@ -131,9 +131,11 @@ impl Client {
             let limits = &self.get_settings().limits;
             state.is_unopened(limits)
                 || state.is_table(limits)
-                || (state.channel.as_ref())
-                    .and_then(|channel| ledger.get_spend(&channel.parameters().funding_outpoint))
-                    .is_some()
+                || (state.channel.as_ref()).is_some_and(|channel| {
+                    ledger
+                        .get_spend(&channel.parameters().funding_outpoint)
+                        .is_found()
+                })
         })
     }
 

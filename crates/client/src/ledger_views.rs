@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::{FeeRate, OutPoint};
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{Missing, Refusal, Settings, Transition, ValidationContext};
 
 use crate::Client;
@@ -36,12 +36,12 @@ impl LedgerView for PresumedLedger<'_> {
         Some(self.now_s)
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
         self.ledger.get_unspent_output(outpoint)
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-        self.ledger.get_spend(outpoint)
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
+        Lookup::from_complete(self.ledger.get_spend(outpoint).into_found())
     }
 }
 

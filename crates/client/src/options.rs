@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use bitcoin::OutPoint;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::Cluster;
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_setup::NodeLimits;
 
 use crate::StepLog;
@@ -72,11 +72,11 @@ impl LedgerView for StaleLedger {
         None
     }
 
-    fn get_unspent_output(&self, _: &OutPoint) -> Option<ConfirmedOutput> {
-        None
+    fn get_unspent_output(&self, _: &OutPoint) -> Lookup<ConfirmedOutput> {
+        Lookup::Unknown
     }
 
-    fn get_spend(&self, _: &OutPoint) -> Option<ConfirmedSpend> {
-        None
+    fn get_spend(&self, _: &OutPoint) -> Lookup<ConfirmedSpend> {
+        Lookup::Unknown
     }
 }

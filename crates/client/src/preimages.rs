@@ -112,7 +112,7 @@ impl Client {
                 self.get_min_part_expiry_blocks(),
             )?;
             let outpoint = &channel.parameters().funding_outpoint;
-            let is_current = own_height == height && ledger.is_history_known(outpoint);
+            let is_current = own_height == height && ledger.get_spend(outpoint).is_known();
             if !is_current && !ledger.is_known_spent(outpoint) {
                 return Err(Missing::Ledger.into());
             }
@@ -146,8 +146,7 @@ impl Client {
         let height = ledger.get_height();
         height.is_some()
             && height >= self.get_confirmed_height()
-            && ledger.is_history_known(outpoint)
-            && !ledger.is_known_spent(outpoint)
+            && ledger.get_spend(outpoint).is_absent()
     }
 
     /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every

@@ -22,7 +22,7 @@ pub struct FinalView<'a> {
 impl FinalView<'_> {
     /// Returns the transaction that spends `outpoint`.
     pub fn get_spend(&self, outpoint: OutPoint) -> Option<Arc<Transaction>> {
-        let spend = self.ledger.get_spend(&outpoint)?;
+        let spend = self.ledger.get_spend(&outpoint).into_found()?;
         (spend.depth >= self.depth).then_some(spend.transaction)
     }
 
@@ -56,7 +56,7 @@ mod tests {
     use std::collections::HashMap;
 
     use bitcoin::{Amount, ScriptBuf, TxIn, TxOut, absolute, transaction};
-    use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend};
+    use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, Lookup};
 
     use super::*;
 
@@ -68,12 +68,12 @@ mod tests {
             None
         }
 
-        fn get_unspent_output(&self, _: &OutPoint) -> Option<ConfirmedOutput> {
-            None
+        fn get_unspent_output(&self, _: &OutPoint) -> Lookup<ConfirmedOutput> {
+            Lookup::Unknown
         }
 
-        fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-            self.0.get(outpoint).cloned()
+        fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
+            Lookup::from_complete(self.0.get(outpoint).cloned())
         }
     }
 

@@ -13,8 +13,8 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ConfirmedOutput, ConfirmedSpend, LedgerView, RpcClient, SearchStage, SyncError, SyncProgress,
-    fees,
+    ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup, RpcClient, SearchStage, SyncError,
+    SyncProgress, fees,
     index::is_mature,
     lookup, progress, rescan, snapshot,
     state::{Search, Shared, State},
@@ -200,6 +200,12 @@ impl Follower {
         }
     }
 
+    /// Tells whether the view watches the funding `outpoint` and has ended the search for its history.
+    pub fn is_history_known(&self, outpoint: &OutPoint) -> bool {
+        let state = self.shared.state.read();
+        state.index.is_root(outpoint) && !state.searches.contains_key(outpoint)
+    }
+
     /// Returns what is known of the watched `outpoint`, if its history is not in the view yet.
     pub fn get_search_stage(&self, outpoint: &OutPoint) -> Option<SearchStage> {
         Some(self.shared.state.read().searches.get(outpoint)?.stage)
@@ -264,58 +270,63 @@ impl LedgerView for Follower {
         self.shared.state.read().fee_estimate.get_feerate()
     }
 
-    fn is_history_known(&self, outpoint: &OutPoint) -> bool {
-        let state = self.shared.state.read();
-        state.index.is_root(outpoint) && !state.searches.contains_key(outpoint)
-    }
-
     fn is_known_spent(&self, outpoint: &OutPoint) -> bool {
         // In this order, so that a search that ends between the two reads hides nothing.
         matches!(
             self.get_search_stage(outpoint),
             Some(SearchStage::Spent { .. })
-        ) || self.get_spend(outpoint).is_some()
+        ) || self.get_spend(outpoint).is_found()
     }
 
     fn is_balance_known(&self) -> bool {
         self.shared.is_wallet_known(&self.shared.state.read())
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
         let state = self.shared.state.read();
-        let (output, height) = match state.index.entries.get(outpoint) {
-            Some(entry) if entry.spend.is_some() => return None,
-            Some(entry) => (entry.output.clone())
-                .filter(|(_, height)| is_mature(entry.is_coinbase, *height, state.height))?,
-            None => {
-                let entry = state
-                    .index
-                    .wallet
-                    .get(outpoint)
-                    .filter(|entry| entry.is_spendable(state.height))?;
-                let script_pubkey = self.shared.config.wallet_scripts[entry.script_index].clone();
-                (
-                    TxOut {
-                        value: entry.value,
-                        script_pubkey,
-                    },
-                    entry.height,
-                )
+        let (output, height) = if let Some(entry) = state.index.entries.get(outpoint) {
+            match &entry.output {
+                _ if entry.spend.is_some() => return Lookup::Absent,
+                Some((output, height)) if is_mature(entry.is_coinbase, *height, state.height) => {
+                    (output.clone(), *height)
+                }
+                None if state.searches.contains_key(outpoint) => return Lookup::Unknown,
+                _ => return Lookup::Absent,
             }
+        } else {
+            let Some(entry) = state.index.wallet.get(outpoint) else {
+                return Lookup::Unknown;
+            };
+            if !entry.is_spendable(state.height) {
+                return Lookup::Absent;
+            }
+            let output = TxOut {
+                value: entry.value,
+                script_pubkey: self.shared.config.wallet_scripts[entry.script_index].clone(),
+            };
+            (output, entry.height)
         };
-        Some(ConfirmedOutput {
-            output,
-            depth: state.get_depth(height),
-        })
+        let depth = state.get_depth(height);
+        Lookup::Found(ConfirmedOutput { output, depth })
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
         let state = self.shared.state.read();
-        let (transaction, height) = state.index.entries.get(outpoint)?.spend.clone()?;
-        Some(ConfirmedSpend {
-            transaction,
-            depth: state.get_depth(height),
-        })
+        let Some(entry) = state.index.entries.get(outpoint) else {
+            // The index has only the height of the spend of an account's output.
+            return match state.index.wallet.get(outpoint) {
+                Some(entry) if entry.spend_height.is_none() => Lookup::Absent,
+                _ => Lookup::Unknown,
+            };
+        };
+        match entry.spend.clone() {
+            Some((transaction, height)) => Lookup::Found(ConfirmedSpend {
+                transaction,
+                depth: state.get_depth(height),
+            }),
+            None if state.searches.contains_key(outpoint) => Lookup::Unknown,
+            None => Lookup::Absent,
+        }
     }
 
     fn list_unspent_outputs(&self, script: &Script) -> Vec<(WalletInput, u32)> {
@@ -333,9 +344,11 @@ impl LedgerView for Follower {
         }))
     }
 
-    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
+    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Lookup<u32> {
         let state = self.shared.state.read();
-        Some(state.get_depth(state.index.wallet.get(outpoint)?.spend_height?))
+        (state.index.wallet.get(outpoint)).map_or(Lookup::Unknown, |entry| {
+            Lookup::from_complete(entry.spend_height).map(|height| state.get_depth(height))
+        })
     }
 
     fn get_balance_sat(&self, script: &Script) -> u64 {

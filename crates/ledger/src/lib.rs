@@ -31,7 +31,7 @@ pub use fees::FeeEstimate;
 pub use final_view::FinalView;
 pub use follower::{Follower, FollowerConfig};
 pub use http::RpcConfig;
-pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 pub use methods::{ChainTip, MempoolEntry, MempoolFees, UnspentOutput};
 pub use progress::SyncProgress;
 pub use rpc::{RpcClient, RpcError, RpcTransport, error_code};

@@ -59,7 +59,7 @@ impl Pass<'_> {
 /// counts as `false`, so that it stops no close.
 async fn is_funding_missing(follower: &Follower, channel: &Channel) -> bool {
     let (rpc, outpoint) = (follower.get_rpc(), channel.parameters().funding_outpoint);
-    if let Some(unspent) = follower.get_unspent_output(&outpoint) {
+    if let Some(unspent) = follower.get_unspent_output(&outpoint).into_found() {
         return unspent.output != channel.setup.context.build_funding_output();
     }
     // Under BIP 431 a commitment of version 3 cannot spend an unconfirmed funding of version 2.

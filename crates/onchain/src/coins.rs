@@ -185,7 +185,8 @@ impl Coins {
         let inputs = transaction.input.iter().filter_map(|input| {
             let output = self
                 .follower
-                .get_unspent_output(&input.previous_output)?
+                .get_unspent_output(&input.previous_output)
+                .into_found()?
                 .output;
             (output.script_pubkey == self.script && self.is_allowed(&input.previous_output)).then(
                 || WalletInput {
@@ -478,7 +479,7 @@ impl Drop for Lease {
         let mut pool = self.coins.pool.lock();
         for input in &self.inputs {
             pool.leased.remove(&input.outpoint);
-            if (self.coins.follower.get_unspent_output(&input.outpoint)).is_some() {
+            if (self.coins.follower.get_unspent_output(&input.outpoint)).is_found() {
                 let key = pool.build_key(input);
                 pool.confirmed.insert(key);
             } else if let Some(change) = self.unconfirmed.get(&input.outpoint) {

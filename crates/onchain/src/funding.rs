@@ -153,13 +153,14 @@ impl Wallet {
     pub fn is_funding_reversible(&self, channel: &Channel) -> bool {
         (self
             .follower
-            .get_unspent_output(&channel.parameters().funding_outpoint))
+            .get_unspent_output(&channel.parameters().funding_outpoint)
+            .into_found())
         .is_some_and(|output| output.depth < self.backend.get_limits().confirmation_depth)
     }
 
     /// Tells whether the ledger index has a confirmed spend of the wallet's `outpoint`.
     pub fn is_spent_in_block(&self, outpoint: &OutPoint) -> bool {
-        self.follower.get_account_spend_depth(outpoint).is_some()
+        self.follower.get_account_spend_depth(outpoint).is_found()
     }
 
     /// Tells whether a complete view of the wallet lacks an input of `plan` as an unspent output.

@@ -362,7 +362,7 @@ impl OutputScan<'_> {
                     self.plan_htlc(htlc, htlc_index - 1)
                 }
                 (OutputKind::Unknown, _) => {
-                    if let Some(spend) = self.ledger.get_spend(&outpoint) {
+                    if let Some(spend) = self.ledger.get_spend(&outpoint).into_found() {
                         outputs.add_possible_preimages(outpoint, &spend.transaction);
                         self.visit_htlc_spend(
                             &mut outputs,
@@ -437,7 +437,7 @@ impl OutputScan<'_> {
         depth: u32,
         action: Option<Action>,
     ) -> Option<ConfirmedSpend> {
-        if let Some(spend) = self.ledger.get_spend(&outpoint) {
+        if let Some(spend) = self.ledger.get_spend(&outpoint).into_found() {
             outputs.min_spend_depth = outputs.min_spend_depth.min(spend.depth);
             let is_revoked = matches!(self.closing.kind, ClosingKind::Revoked { .. })
                 && !action.is_some_and(|action| matches!(action.claim, Claim::ToRemote));

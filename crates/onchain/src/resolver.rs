@@ -101,7 +101,7 @@ impl<'a> Pass<'a> {
             }
             return Err(OnChainError::Unavailable("the ledger view is stale".into()));
         };
-        match follower.get_spend(&funding_outpoint) {
+        match follower.get_spend(&funding_outpoint).into_found() {
             Some(spend) => self.resolve_closing(record, &spend, &limits, height).await,
             None => {
                 self.cache.status = None;
@@ -297,7 +297,7 @@ impl<'a> Pass<'a> {
     fn may_be_funded(&self, channel: &Channel) -> bool {
         let (follower, context) = (&self.scheduler.follower, &channel.setup.context);
         let outpoint = &channel.parameters().funding_outpoint;
-        match follower.get_unspent_output(outpoint) {
+        match follower.get_unspent_output(outpoint).into_found() {
             Some(unspent) => unspent.output == context.build_funding_output(),
             None => follower.get_search_stage(outpoint) == Some(SearchStage::Failed),
         }

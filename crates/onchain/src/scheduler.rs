@@ -199,7 +199,7 @@ impl Scheduler {
             is_close_requested && table.record_close_reason(slot, CloseReason::Requested);
         if (is_closing && is_changed) || is_new_request {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
-        } else if is_new && self.follower.get_spend(&funding_outpoint).is_some() {
+        } else if is_new && self.follower.get_spend(&funding_outpoint).is_found() {
             // The follower announces no change for a spend that it knew before the record arrived.
             self.schedule_pass(&mut table, slot, CloseReason::FundingSpent);
         }
@@ -520,7 +520,10 @@ impl Scheduler {
     /// A failed look-up counts as unspent: a needless close attempt is cheaper than a missed deadline.
     fn may_be_open(&self, funding_outpoint: &OutPoint) -> bool {
         self.follower.get_search_stage(funding_outpoint) == Some(SearchStage::Failed)
-            || self.follower.get_unspent_output(funding_outpoint).is_some()
+            || self
+                .follower
+                .get_unspent_output(funding_outpoint)
+                .is_found()
     }
 
     /// Runs passes until the future is dropped.
@@ -587,7 +590,10 @@ impl Scheduler {
             failure_count: task.map_or(0, |task| task.failure_count),
             deadline: htlc_deadline.unwrap_or(u32::MAX),
         };
-        if let Some(spend) = self.follower.get_spend(&entry.funding_outpoint)
+        if let Some(spend) = self
+            .follower
+            .get_spend(&entry.funding_outpoint)
+            .into_found()
             && let Some(height) = self.follower.get_height()
             && let Some(channel) = &entry.record.state.channel
             && (channel

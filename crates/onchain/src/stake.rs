@@ -138,8 +138,12 @@ pub(super) fn is_fulfillment_effective(
         &channel.setup.context,
         &channel.parameters().funding_outpoint,
     );
-    let Some(closing) = ledger.get_spend(outpoint).map(|spend| spend.transaction) else {
-        return (ledger.get_unspent_output(outpoint))
+    let Some(closing) = ledger
+        .get_spend(outpoint)
+        .into_found()
+        .map(|spend| spend.transaction)
+    else {
+        return (ledger.get_unspent_output(outpoint).into_found())
             .is_some_and(|unspent| unspent.output == context.build_funding_output());
     };
     let Some(number) = context.extract_commitment_number(&closing) else {

@@ -99,8 +99,11 @@ impl Wallet {
         transaction.lock_time == LockTime::ZERO
             && transaction.output.iter().all(is_reserve)
             && transaction.input.iter().all(|input| {
-                (self.follower.get_unspent_output(&input.previous_output))
-                    .is_some_and(|unspent| is_reserve(&unspent.output))
+                (self
+                    .follower
+                    .get_unspent_output(&input.previous_output)
+                    .into_found())
+                .is_some_and(|unspent| is_reserve(&unspent.output))
             })
     }
 
@@ -168,7 +171,12 @@ impl Wallet {
     /// Returns one of `outpoints` that a complete view of the wallet lacks as an unspent output.
     pub fn find_missing_output(&self, outpoints: &[OutPoint]) -> Option<OutPoint> {
         outpoints.iter().copied().find(|outpoint| {
-            self.follower.is_balance_known() && self.follower.get_unspent_output(outpoint).is_none()
+            self.follower.is_balance_known()
+                && self
+                    .follower
+                    .get_unspent_output(outpoint)
+                    .into_found()
+                    .is_none()
         })
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Script, Transaction, TxOut};
 
+use crate::Missing;
 use crate::spend::WalletInput;
 
 /// Stands in for a missing estimate. The mempool's minimum says nothing about what is mined.
@@ -27,14 +28,72 @@ pub struct ConfirmedSpend {
     pub depth: u32,
 }
 
+/// The result of a ledger read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup<T> {
+    /// The view's chain has it.
+    Found(T),
+    /// The view's chain does not have it.
+    Absent,
+    /// The view does not cover the outpoint, or still searches for its history.
+    Unknown,
+}
+
+impl<T> Lookup<T> {
+    /// Converts the answer of a source that covers every outpoint.
+    pub fn from_complete(value: Option<T>) -> Self {
+        value.map_or(Self::Absent, Self::Found)
+    }
+
+    /// Returns the found value, for a caller that concludes nothing from its lack.
+    pub fn into_found(self) -> Option<T> {
+        match self {
+            Self::Found(value) => Some(value),
+            Self::Absent | Self::Unknown => None,
+        }
+    }
+
+    /// Returns `None` only for [`Self::Absent`].
+    pub fn require_known(self) -> Result<Option<T>, Missing> {
+        match self {
+            Self::Unknown => Err(Missing::Ledger),
+            known => Ok(known.into_found()),
+        }
+    }
+
+    /// Converts the found value.
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Lookup<U> {
+        match self {
+            Self::Found(value) => Lookup::Found(convert(value)),
+            Self::Absent => Lookup::Absent,
+            Self::Unknown => Lookup::Unknown,
+        }
+    }
+
+    /// Tells whether this is [`Self::Found`].
+    pub fn is_found(&self) -> bool {
+        matches!(self, Self::Found(_))
+    }
+
+    /// Tells whether this is [`Self::Absent`].
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Self::Absent)
+    }
+
+    /// Tells whether this is not [`Self::Unknown`].
+    pub fn is_known(&self) -> bool {
+        !matches!(self, Self::Unknown)
+    }
+}
+
 /// The most outputs of one account in a `Response::ReserveOutputs`.
 pub const MAX_LISTED_OUTPUT_COUNT: usize = 1000;
 
 /// A process's own view of the best chain. Calls never block on I/O.
 ///
 /// A view covers the watched funding outpoints, the outputs of the transactions that spend them,
-/// the outputs of those transactions' children, and the wallet's unspent outputs. For any other
-/// outpoint both look-ups return `None`, so `None` never proves that it is spent or unspent.
+/// the outputs of those transactions' children, and the wallet's unspent outputs. Any other
+/// outpoint is [`Lookup::Unknown`].
 pub trait LedgerView: Send + Sync {
     /// Returns the height of the tip, or `None` if the view is stale.
     fn get_height(&self) -> Option<u32>;
@@ -47,21 +106,15 @@ pub trait LedgerView: Send + Sync {
 
     /// Returns the output at `outpoint` if it is confirmed and no confirmed transaction spends it.
     /// An output of a coinbase transaction counts as confirmed only once it is mature.
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput>;
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput>;
 
     /// Returns the confirmed transaction that spends `outpoint`.
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend>;
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend>;
 
     /// Tells whether `outpoint` is known to be spent, even if the view still searches for its spend.
     /// False is no evidence that it is unspent: only [`Self::get_unspent_output`] gives that.
     fn is_known_spent(&self, outpoint: &OutPoint) -> bool {
-        self.get_spend(outpoint).is_some()
-    }
-
-    /// Returns false until the view watches the funding `outpoint` and has found its history. Until
-    /// then `None` from [`Self::get_spend`] does not mean that it is unspent.
-    fn is_history_known(&self, _outpoint: &OutPoint) -> bool {
-        true
+        self.get_spend(outpoint).is_found()
     }
 
     /// Returns the estimated feerate for the next block, if the ledger has an estimate.
@@ -94,8 +147,8 @@ pub trait LedgerView: Send + Sync {
 
     /// Returns the depth of the confirmed spend of `outpoint`, an output of a tracked script. A view
     /// may lack a spend from before its first block, and forgets one after several months.
-    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
-        Some(self.get_spend(outpoint)?.depth)
+    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Lookup<u32> {
+        self.get_spend(outpoint).map(|spend| spend.depth)
     }
 
     /// Returns the total of the confirmed, unspent outputs that pay `script`, or 0 if the view does

@@ -44,7 +44,7 @@ impl ValidationContext<'_> {
             let funding_outpoint = &channel.parameters().funding_outpoint;
             // Only a channel that has been ready has the peer's point 1.
             let is_funded = channel.remote_points.len() > 1
-                || self.ledger.get_unspent_output(funding_outpoint).is_some();
+                || self.ledger.get_unspent_output(funding_outpoint).is_found();
             if is_funded && !self.ledger.is_known_spent(funding_outpoint) {
                 totals.open_channel_count += 1;
                 totals.pending_htlc_count += channel.htlcs.len() as u64;

@@ -27,13 +27,16 @@ impl Channel {
     /// Tells whether a confirmed transaction spends an output of this channel's close with the
     /// preimage of `payment_hash`.
     pub fn has_confirmed_claim(&self, payment_hash: &[u8; 32], ledger: &dyn LedgerView) -> bool {
-        let Some(closing) = ledger.get_spend(&self.parameters().funding_outpoint) else {
+        let Some(closing) = ledger
+            .get_spend(&self.parameters().funding_outpoint)
+            .into_found()
+        else {
             return false;
         };
         let txid = closing.transaction.compute_txid();
         (0..closing.transaction.output.len() as u32).any(|vout| {
             let outpoint = bitcoin::OutPoint { txid, vout };
-            let spend = ledger.get_spend(&outpoint);
+            let spend = ledger.get_spend(&outpoint).into_found();
             (spend.iter().flat_map(|spend| &spend.transaction.input))
                 .filter(|input| input.previous_output == outpoint)
                 // The last element can be an annex, which any spend may carry.

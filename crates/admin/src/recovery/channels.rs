@@ -198,8 +198,8 @@ impl Recovery {
         // In this order, so that a block or a search that ends between two reads hides nothing.
         match (
             self.follower.get_search_stage(outpoint),
-            self.follower.get_unspent_output(outpoint),
-            self.follower.get_spend(outpoint),
+            self.follower.get_unspent_output(outpoint).into_found(),
+            self.follower.get_spend(outpoint).into_found(),
         ) {
             _ if self.misfunded_slots.contains(&slot) => FundingStatus::Unconfirmed,
             (_, Some(unspent), _)
@@ -221,7 +221,7 @@ impl Recovery {
         for (state, channel) in Vec::from_iter(self.iter_channels()) {
             let outpoint = channel.parameters().funding_outpoint;
             let expected = channel.setup.context.build_funding_output();
-            if (self.follower.get_unspent_output(&outpoint))
+            if (self.follower.get_unspent_output(&outpoint).into_found())
                 .is_some_and(|unspent| unspent.output != expected)
             {
                 slots.insert(state.slot);
@@ -255,7 +255,8 @@ impl Recovery {
     async fn is_settled(&self, channel: &Channel, local: &LocalCommitment) -> bool {
         let spend = self
             .follower
-            .get_spend(&channel.parameters().funding_outpoint);
+            .get_spend(&channel.parameters().funding_outpoint)
+            .into_found();
         let final_depth = self.limits.get_limits().confirmation_depth;
         spend.is_some_and(|spend| spend.depth >= final_depth)
             && matches!(
@@ -268,7 +269,9 @@ impl Recovery {
     /// the newest, unless another transaction has closed the channel at depth.
     fn select_commitments(&self, record: &SlotRecord, channel: &Channel) -> Vec<PlannedCommitment> {
         let mut candidates = list_commitments(record);
-        let spend = (self.follower).get_spend(&channel.parameters().funding_outpoint);
+        let spend = (self.follower)
+            .get_spend(&channel.parameters().funding_outpoint)
+            .into_found();
         if let Some(spend) = spend {
             let (context, txid) = (&channel.setup.context, spend.transaction.compute_txid());
             let mut confirmed = candidates.clone();

@@ -395,7 +395,10 @@ impl Recovery {
             .chain(openings)
             .filter(|channel| {
                 let outpoint = &channel.parameters().funding_outpoint;
-                self.follower.get_unspent_output(outpoint).is_none()
+                self.follower
+                    .get_unspent_output(outpoint)
+                    .into_found()
+                    .is_none()
                     && !self.follower.is_known_spent(outpoint)
             })
             .map(|channel| channel.setup.context.build_funding_output().script_pubkey)

@@ -117,7 +117,9 @@ impl Client {
             }
             let missing =
                 iter_outpoints(budget).filter(|item| inventory.get_value_sat(item).is_none());
-            let depths = Vec::from_iter(missing.map(|item| ledger.get_account_spend_depth(&item)));
+            let depths = Vec::from_iter(
+                missing.map(|item| ledger.get_account_spend_depth(&item).into_found()),
+            );
             let frees_nothing = depths.len() == budget.outputs.len();
             let can_end = (frees_nothing && depths.iter().all(|depth| *depth >= Some(END_DEPTH)))
                 || (is_obsolete && !self.has_paid_close_request(state, budget));

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{
     Missing, Operation, Refusal, Settings, Transition, ValidationContext, VoterStatus, needs_budget,
 };
@@ -33,15 +33,23 @@ impl LedgerView for TruncatedLedger<'_> {
         self.tip_time_s
     }
 
-    fn get_unspent_output(&self, _: &OutPoint) -> Option<ConfirmedOutput> {
-        None
+    fn get_unspent_output(&self, _: &OutPoint) -> Lookup<ConfirmedOutput> {
+        Lookup::Unknown
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-        let spend = self.ledger.get_spend(outpoint)?;
-        let lag_blocks = self.ledger.get_height()?.saturating_sub(self.height);
-        let depth = spend.depth.saturating_sub(lag_blocks);
-        (depth > 0).then_some(ConfirmedSpend { depth, ..spend })
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
+        let truncate = |spend: ConfirmedSpend| {
+            let lag_blocks = self.ledger.get_height()?.saturating_sub(self.height);
+            let depth = spend.depth.saturating_sub(lag_blocks);
+            (depth > 0).then_some(ConfirmedSpend { depth, ..spend })
+        };
+        // The voters' searches may have ended, whatever the state of this view's.
+        Lookup::from_complete(
+            self.ledger
+                .get_spend(outpoint)
+                .into_found()
+                .and_then(truncate),
+        )
     }
 }
 

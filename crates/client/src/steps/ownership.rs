@@ -88,7 +88,9 @@ impl Client {
                     && live.removal.is_none()
                     && live.get_route().is_none()
             });
-            let spend = ledger.get_spend(&channel.parameters().funding_outpoint);
+            let spend = ledger
+                .get_spend(&channel.parameters().funding_outpoint)
+                .into_found();
             has_unrouted_htlc
                 || (channel.phase == Phase::Ready
                     && spend.is_none_or(|spend| spend.depth < RECENT_CLOSE_DEPTH))

@@ -11,7 +11,7 @@ use lnquorum_crypto::{
     GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
     generate_local_group_keys,
 };
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::spend::WalletInput;
 use lnquorum_protocol::{
     Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Proposal, Request,
@@ -87,11 +87,9 @@ impl LedgerView for TestLedger {
         Some(NOW_S - *self.tip_age_s.lock())
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
-        Some(ConfirmedOutput {
-            output: self.outputs.lock().get(outpoint)?.clone(),
-            depth: 6,
-        })
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
+        let output = self.outputs.lock().get(outpoint).cloned();
+        Lookup::from_complete(output).map(|output| ConfirmedOutput { output, depth: 6 })
     }
 
     fn list_unspent_outputs(&self, script: &Script) -> Vec<(WalletInput, u32)> {
@@ -114,13 +112,13 @@ impl LedgerView for TestLedger {
         outputs.map(|(output, _)| output.value_sat).sum()
     }
 
-    fn is_history_known(&self, _: &OutPoint) -> bool {
-        !*self.is_searching.lock()
-    }
-
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-        Some(ConfirmedSpend {
-            transaction: self.spends.lock().get(outpoint)?.clone(),
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
+        if *self.is_searching.lock() {
+            return Lookup::Unknown;
+        }
+        let transaction = self.spends.lock().get(outpoint).cloned();
+        Lookup::from_complete(transaction).map(|transaction| ConfirmedSpend {
+            transaction,
             depth: (self.spend_mined_counts.lock().get(outpoint))
                 .map_or(1, |count| 1 + *self.mined_count.lock() - count),
         })

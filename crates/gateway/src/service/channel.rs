@@ -46,7 +46,7 @@ impl Service {
             is_ledger_stale,
             ..format_channel(&state, channel)?
         };
-        if let Some(spend) = self.follower.get_spend(&outpoint) {
+        if let Some(spend) = self.follower.get_spend(&outpoint).into_found() {
             description.closing_transaction = consensus::serialize(&*spend.transaction);
             description.closing_depth = spend.depth;
         }
@@ -125,7 +125,7 @@ impl Service {
     fn is_funding_spent(&self, slot: Slot) -> bool {
         let outpoint = (self.client.get_state(slot))
             .and_then(|state| Some(state.channel.as_ref()?.parameters().funding_outpoint));
-        outpoint.is_some_and(|outpoint| self.follower.get_spend(&outpoint).is_some())
+        outpoint.is_some_and(|outpoint| self.follower.get_spend(&outpoint).is_found())
     }
 
     /// Returns whether the view is current for the funding `outpoint`.
@@ -134,8 +134,8 @@ impl Service {
         follower.watch_outpoint(outpoint);
         let is_known = || {
             follower.get_height().is_some()
-                && (follower.get_unspent_output(&outpoint).is_some()
-                    || follower.get_spend(&outpoint).is_some())
+                && (follower.get_unspent_output(&outpoint).is_found()
+                    || follower.get_spend(&outpoint).is_found())
         };
         if is_known() && self.has_voters_height() {
             return true;

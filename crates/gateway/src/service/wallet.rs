@@ -73,8 +73,8 @@ impl Service {
             return Err(Refusal::NotYet(Missing::Ledger).into());
         }
         let is_in_block = || {
-            self.follower.get_unspent_output(&outpoint).is_some()
-                || self.follower.get_spend(&outpoint).is_some()
+            self.follower.get_unspent_output(&outpoint).is_found()
+                || self.follower.get_spend(&outpoint).is_found()
         };
         let is_confirmed = is_in_block();
         let wallet = self.onchain.get_wallet();

@@ -183,7 +183,12 @@ impl Scanner {
     fn identify_owner(&self, owner: Owner) -> Option<Owner> {
         let handle = (self.node.registry).find_by_slot(owner.find_unidentified_slot()?)?;
         let outpoint = handle.setup.context.parameters().funding_outpoint;
-        let commitment = self.node.follower.get_spend(&outpoint)?.transaction;
+        let commitment = self
+            .node
+            .follower
+            .get_spend(&outpoint)
+            .into_found()?
+            .transaction;
         let identified = Owner::from_commitment(&handle.get_state(), &commitment);
         match owner {
             Owner::SecondStage(_) => identified.get_second_stage(),
@@ -566,7 +571,7 @@ fn list_unspent_close_outputs(
     state: &SlotState,
     funding_outpoint: OutPoint,
 ) -> Vec<(OutPoint, Output)> {
-    let Some(commitment) = (follower.get_spend(&funding_outpoint))
+    let Some(commitment) = (follower.get_spend(&funding_outpoint).into_found())
         .map(|spend| spend.transaction)
         .filter(|transaction| has_commitment_sequence(transaction))
     else {
@@ -578,7 +583,11 @@ fn list_unspent_close_outputs(
     );
     let find_unspent_output = |(vout, output): (u32, &TxOut)| {
         let outpoint = OutPoint { txid, vout };
-        let Some(spend) = follower.get_spend(&outpoint).map(|spend| spend.transaction) else {
+        let Some(spend) = follower
+            .get_spend(&outpoint)
+            .into_found()
+            .map(|spend| spend.transaction)
+        else {
             return Some((outpoint, owner, output.value));
         };
         let ((index, _), output) =
@@ -587,7 +596,11 @@ fn list_unspent_close_outputs(
             })?;
         let outpoint = OutPoint::new(spend.compute_txid(), index);
         let owner = owner.get_second_stage()?;
-        (follower.get_spend(&outpoint).is_none()).then_some((outpoint, owner, output.value))
+        (follower.get_spend(&outpoint).into_found().is_none()).then_some((
+            outpoint,
+            owner,
+            output.value,
+        ))
     };
     ((0..)
         .zip(&commitment.output)

@@ -102,7 +102,12 @@ impl ChannelTask {
     /// spend any more. Returns whether it did.
     fn resume_reorganized_close(&mut self) -> bool {
         let outpoint = self.get_channel().parameters().funding_outpoint;
-        if self.node.follower.get_unspent_output(&outpoint).is_none()
+        if self
+            .node
+            .follower
+            .get_unspent_output(&outpoint)
+            .into_found()
+            .is_none()
             || self.node.follower.is_known_spent(&outpoint)
             || Annotation::load(&self.node.client, self.handle.slot).is_force_close_requested
         {

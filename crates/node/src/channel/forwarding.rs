@@ -189,7 +189,10 @@ impl ChannelTask {
         let client = &self.node.client;
         let funding = client.get_state(slot).and_then(|state| {
             let outpoint = state.channel.as_ref()?.parameters().funding_outpoint;
-            self.node.follower.get_unspent_output(&outpoint)
+            self.node
+                .follower
+                .get_unspent_output(&outpoint)
+                .into_found()
         });
         funding.is_some_and(|output| output.depth < client.get_settings().limits.confirmation_depth)
     }

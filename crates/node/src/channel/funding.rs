@@ -138,7 +138,12 @@ impl ChannelTask {
         self.node.follower.watch_outpoint(outpoint);
         if self.node.follower.is_history_known(&outpoint)
             && self.handle.get_funding_depth(&self.node) == 0
-            && self.node.follower.get_spend(&outpoint).is_none()
+            && self
+                .node
+                .follower
+                .get_spend(&outpoint)
+                .into_found()
+                .is_none()
         {
             if is_input_spent && !self.is_funding_double_spent() {
                 // The ledger index forgets the spend, so a restart cannot derive this again.
@@ -177,7 +182,11 @@ impl ChannelTask {
         let min_depth = self.node.client.get_settings().limits.confirmation_depth;
         let mut inputs = self.note.funding_plan.iter().flat_map(|plan| &plan.inputs);
         inputs.any(|input| {
-            self.node.follower.get_account_spend_depth(&input.outpoint) >= Some(min_depth)
+            self.node
+                .follower
+                .get_account_spend_depth(&input.outpoint)
+                .into_found()
+                >= Some(min_depth)
         })
     }
 

@@ -248,7 +248,8 @@ impl ChannelHandle {
             && get_channel(&self.get_state()).phase == Phase::Opening
             && (node
                 .follower
-                .get_unspent_output(&parameters.funding_outpoint))
+                .get_unspent_output(&parameters.funding_outpoint)
+                .into_found())
             .is_none()
     }
 
@@ -398,7 +399,8 @@ impl ChannelHandle {
         let context = &self.setup.context;
         (node
             .follower
-            .get_unspent_output(&context.parameters().funding_outpoint))
+            .get_unspent_output(&context.parameters().funding_outpoint)
+            .into_found())
         .filter(|confirmed| confirmed.output == context.build_funding_output())
         .map_or(0, |confirmed| confirmed.depth)
     }
@@ -432,7 +434,11 @@ impl ChannelHandle {
         age < PROVISIONAL_PHASE_TIMEOUT
             && phase != ChannelPhase::Closed
             && get_channel(&self.get_state()).phase != Phase::Opening
-            && node.follower.get_unspent_output(&outpoint).is_none()
+            && node
+                .follower
+                .get_unspent_output(&outpoint)
+                .into_found()
+                .is_none()
             && (node.onchain.get_resolution(self.slot))
                 .is_none_or(|resolution| resolution.is_resolved)
     }

@@ -116,7 +116,7 @@ pub(crate) async fn find_viable_close(
     // It may have confirmed in a block that the follower has not read.
     (timeout(SYNC_TIMEOUT, node.follower.wait_for_outpoints(&[outpoint])).await)
         .map_err(|_| OnChainError::Unavailable("the ledger view is stale".into()))?;
-    let spend = node.follower.get_spend(&outpoint);
+    let spend = node.follower.get_spend(&outpoint).into_found();
     Ok(spend.map(|spend| spend.transaction.compute_txid()))
 }
 

@@ -48,6 +48,7 @@ impl Scheduler {
             let spend = (state.channel.as_ref()).and_then(|channel| {
                 self.follower
                     .get_spend(&channel.parameters().funding_outpoint)
+                    .into_found()
             });
             let commitment = spend.as_ref().map(|spend| spend.transaction.as_ref());
             let located = ChannelBudgets::locate_outputs(

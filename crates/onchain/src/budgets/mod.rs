@@ -164,7 +164,7 @@ impl ChannelBudgets {
         });
         // The voters have seen each output at depth, so a claim need not wait for the wallet scan.
         let is_unspent = |output: &WalletInput| {
-            ledger.get_unspent_output(&output.outpoint).is_some()
+            ledger.get_unspent_output(&output.outpoint).is_found()
                 || !ledger.is_balance_known() && !ledger.is_known_spent(&output.outpoint)
         };
         let mut outputs = BTreeMap::<_, Vec<_>>::new();
@@ -231,8 +231,11 @@ fn list_changes(
         commitment.compute_txid(),
         cluster.get_script(Account::FeeChange),
     );
-    let spends = (0..commitment.output.len() as u32)
-        .filter_map(|vout| ledger.get_spend(&OutPoint::new(commitment_txid, vout)));
+    let spends = (0..commitment.output.len() as u32).filter_map(|vout| {
+        ledger
+            .get_spend(&OutPoint::new(commitment_txid, vout))
+            .into_found()
+    });
     let mut changes = BTreeMap::new();
     for ConfirmedSpend { transaction, .. } in spends {
         let txid = LazyCell::new(|| transaction.compute_txid());

@@ -59,7 +59,7 @@ impl<'a> Maintainer<'a> {
         else {
             return Ok(());
         };
-        let is_unspent = |outpoint: &OutPoint| follower.get_unspent_output(outpoint).is_some();
+        let is_unspent = |outpoint: &OutPoint| follower.get_unspent_output(outpoint).is_found();
         let total_sat = limits.fee_reserve_sat.max(view.sum_split_sat());
         let mut terms = FeeTerms {
             feerate: FeeRate::BROADCAST_MIN,

@@ -84,11 +84,10 @@ impl ReserveRecords {
     fn list_close_spends(&self, ledger: &dyn LedgerView) -> Option<BTreeSet<Txid>> {
         let mut txids = BTreeSet::new();
         for funding_outpoint in &self.paid_channels {
-            ledger.is_history_known(funding_outpoint).then_some(())?;
-            if let Some(close) = ledger.get_spend(funding_outpoint) {
+            if let Some(close) = ledger.get_spend(funding_outpoint).require_known().ok()? {
                 let txid = close.transaction.compute_txid();
                 let spends = (0..close.transaction.output.len() as u32)
-                    .filter_map(|vout| ledger.get_spend(&OutPoint { txid, vout }));
+                    .filter_map(|vout| ledger.get_spend(&OutPoint { txid, vout }).into_found());
                 txids.extend(spends.map(|spend| spend.transaction.compute_txid()));
             }
         }

@@ -68,9 +68,9 @@ impl ChainSnapshot {
             let spender = spenders.as_ref().map(|spenders| spenders[index]);
             let (txid, depth) = if let Ok(txid @ Some(_)) = spender {
                 (txid, 0)
-            } else if let Some(spend) = follower.get_spend(outpoint) {
+            } else if let Some(spend) = follower.get_spend(outpoint).into_found() {
                 (Some(spend.transaction.compute_txid()), spend.depth)
-            } else if let Some(depth) = follower.get_account_spend_depth(outpoint) {
+            } else if let Some(depth) = follower.get_account_spend_depth(outpoint).into_found() {
                 (None, depth)
             } else {
                 return match spender {

@@ -90,8 +90,9 @@ fn are_outputs_spent(
     ledger: &dyn LedgerView,
     depth: u32,
 ) -> bool {
-    let get_final_spend =
-        |outpoint: &OutPoint| (ledger.get_spend(outpoint)).filter(|spend| spend.depth >= depth);
+    let get_final_spend = |outpoint: &OutPoint| {
+        (ledger.get_spend(outpoint).into_found()).filter(|spend| spend.depth >= depth)
+    };
     get_final_spend(&channel.parameters().funding_outpoint).is_some_and(|closing| {
         let txid = closing.transaction.compute_txid();
         (0..)

@@ -145,7 +145,11 @@ impl Voter {
     ) -> Result<Digest, Refusal> {
         let budget = get_budget(state, id)?;
         let is_spent = budget.outputs.iter().all(|output| {
-            (context.ledger.get_account_spend_depth(&output.outpoint)) >= Some(END_DEPTH)
+            (context
+                .ledger
+                .get_account_spend_depth(&output.outpoint)
+                .into_found())
+                >= Some(END_DEPTH)
         });
         if !is_spent {
             let paid_slot = budget.get_paid_slot(state.slot).ok_or(Missing::Ledger)?;
@@ -234,7 +238,8 @@ fn check_outputs(
         rule.require_at_least("value_sat", output.value_sat, MIN_FEE_OUTPUT_SAT)?;
         let found = (validation_context
             .ledger
-            .get_unspent_output(&output.outpoint))
+            .get_unspent_output(&output.outpoint)
+            .into_found())
         .filter(|found| found.depth >= validation_context.settings.limits.confirmation_depth)
         .ok_or(Missing::Ledger)?;
         rule.require(

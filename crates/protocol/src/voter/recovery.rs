@@ -210,7 +210,9 @@ impl Voter {
         let Some(channel) = (certified.as_ref()).and_then(|own| own.state.channel.as_ref()) else {
             return false;
         };
-        let spend = (context.ledger).get_spend(&channel.parameters().funding_outpoint);
+        let spend = (context.ledger)
+            .get_spend(&channel.parameters().funding_outpoint)
+            .into_found();
         spend.is_some_and(|spend| {
             spend.depth >= self.get_settings().limits.confirmation_depth
                 && (channel.setup.context.build_commitment(&local.content))

@@ -85,9 +85,8 @@ impl Voter {
                 && channel.is_some_and(|channel| {
                     let outpoint = &channel.parameters().funding_outpoint;
                     let expected = channel.setup.context.build_funding_output();
-                    ledger.is_history_known(outpoint)
-                        && (ledger.get_unspent_output(outpoint))
-                            .is_none_or(|found| found.output != expected)
+                    (ledger.get_unspent_output(outpoint).require_known())
+                        .is_ok_and(|found| found.is_none_or(|found| found.output != expected))
                         && !ledger.is_known_spent(outpoint)
                 })
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Script};
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{Slot, VoterIndex};
 
 use super::{ActionResult, Adversary};
@@ -81,27 +81,33 @@ impl LedgerView for VoterView<'_> {
         Some(ClusterKeys::NOW_S - BLOCK_INTERVAL_S * u64::from(lag_blocks))
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
         let tip_height = self.read_tip_height();
-        let report = self.ledger.get_transaction(outpoint.txid)?;
-        let confirmed = ConfirmedOutput {
-            depth: tip_height.checked_sub(report.height?)? + 1,
-            output: report
-                .transaction
-                .output
-                .get(outpoint.vout as usize)?
-                .clone(),
-        };
-        self.get_spend(outpoint).is_none().then_some(confirmed)
+        Lookup::from_complete(
+            self.ledger
+                .get_transaction(outpoint.txid)
+                .and_then(|report| {
+                    let confirmed = ConfirmedOutput {
+                        depth: tip_height.checked_sub(report.height?)? + 1,
+                        output: report
+                            .transaction
+                            .output
+                            .get(outpoint.vout as usize)?
+                            .clone(),
+                    };
+                    self.get_spend(outpoint).is_absent().then_some(confirmed)
+                }),
+        )
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
         let tip_height = self.read_tip_height();
-        let report = self.ledger.get_spend(outpoint)?;
-        Some(ConfirmedSpend {
-            depth: tip_height.checked_sub(report.height?)? + 1,
-            transaction: Arc::new(report.transaction),
-        })
+        Lookup::from_complete(self.ledger.get_spend(outpoint).and_then(|report| {
+            Some(ConfirmedSpend {
+                depth: tip_height.checked_sub(report.height?)? + 1,
+                transaction: Arc::new(report.transaction),
+            })
+        }))
     }
 
     fn get_fee_estimate(&self) -> Option<FeeRate> {

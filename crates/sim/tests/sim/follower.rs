@@ -156,7 +156,11 @@ async fn wait_until_synced(follower: &Follower) {
 #[track_caller]
 fn assert_spend(follower: &Follower, outpoint: OutPoint, expected: &Transaction) {
     assert_eq!(
-        *follower.get_spend(&outpoint).unwrap().transaction,
+        *follower
+            .get_spend(&outpoint)
+            .into_found()
+            .unwrap()
+            .transaction,
         *expected
     );
     assert!(follower.is_history_known(&outpoint));
@@ -186,7 +190,7 @@ async fn failed_lookup_is_no_fact_and_leaves_the_view_fresh() {
             Some(SearchStage::Failed)
         );
         assert!(!follower.is_history_known(outpoint));
-        assert_eq!(follower.get_unspent_output(outpoint), None);
+        assert_eq!(follower.get_unspent_output(outpoint).into_found(), None);
     }
     test.ledger.set_behavior(Behavior::default());
     wait_until_synced(&follower).await;
@@ -194,6 +198,7 @@ async fn failed_lookup_is_no_fact_and_leaves_the_view_fresh() {
     assert_eq!(
         follower
             .get_unspent_output(&unspent_outpoint)
+            .into_found()
             .unwrap()
             .depth,
         2
@@ -308,12 +313,26 @@ async fn wallet_scan_takes_the_blocks_that_arrive_during_it() {
     test.confirm_spend(spent_outpoint);
     let new_outpoint = test.confirm_output();
     wait_until_synced(&follower).await;
-    assert_eq!(follower.get_unspent_output(&spent_outpoint), None);
     assert_eq!(
-        follower.get_unspent_output(&kept_outpoint).unwrap().depth,
+        follower.get_unspent_output(&spent_outpoint).into_found(),
+        None
+    );
+    assert_eq!(
+        follower
+            .get_unspent_output(&kept_outpoint)
+            .into_found()
+            .unwrap()
+            .depth,
         3
     );
-    assert_eq!(follower.get_unspent_output(&new_outpoint).unwrap().depth, 1);
+    assert_eq!(
+        follower
+            .get_unspent_output(&new_outpoint)
+            .into_found()
+            .unwrap()
+            .depth,
+        1
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -328,10 +347,17 @@ async fn coinbase_output_is_hidden_until_it_is_mature() {
     test.ledger.mine(98);
     let follower = test.start_follower(FollowerConfig::default(), &[outpoint]);
     wait_until_synced(&follower).await;
-    assert_eq!(follower.get_unspent_output(&outpoint), None);
+    assert_eq!(follower.get_unspent_output(&outpoint).into_found(), None);
     test.ledger.mine(1);
     wait_until_synced(&follower).await;
-    assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 100);
+    assert_eq!(
+        follower
+            .get_unspent_output(&outpoint)
+            .into_found()
+            .unwrap()
+            .depth,
+        100
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -370,7 +396,10 @@ async fn restart_resumes_a_rescan_and_repeats_no_finished_one() {
     test.ledger.mine(5);
     let follower = start_follower();
     wait_until_synced(&follower).await;
-    assert_eq!(follower.get_spend(&outpoint).unwrap().depth, 3005);
+    assert_eq!(
+        follower.get_spend(&outpoint).into_found().unwrap().depth,
+        3005
+    );
     assert_eq!(test.take_block_read_count(), 5);
 }
 
@@ -393,8 +422,15 @@ async fn stored_index_follows_a_reorganization_and_is_rebuilt_if_damaged() {
 
     assert!(test.ledger.invalidate_block(tip.hash));
     let follower = start_follower().await;
-    assert_eq!(follower.get_spend(&outpoint), None);
-    assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 1);
+    assert_eq!(follower.get_spend(&outpoint).into_found(), None);
+    assert_eq!(
+        follower
+            .get_unspent_output(&outpoint)
+            .into_found()
+            .unwrap()
+            .depth,
+        1
+    );
     sleep(SETTLING_TIME).await;
     drop(follower);
 
@@ -414,9 +450,16 @@ async fn unwatched_outpoint_stays_in_the_view_as_a_descendant_of_another() {
     let follower = test.start_follower(FollowerConfig::default(), &[outpoint, descendant]);
     wait_until_synced(&follower).await;
     follower.unwatch_outpoint(&descendant);
-    assert_eq!(follower.get_unspent_output(&descendant).unwrap().depth, 1);
+    assert_eq!(
+        follower
+            .get_unspent_output(&descendant)
+            .into_found()
+            .unwrap()
+            .depth,
+        1
+    );
     follower.unwatch_outpoint(&outpoint);
-    assert_eq!(follower.get_unspent_output(&descendant), None);
+    assert_eq!(follower.get_unspent_output(&descendant).into_found(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -435,8 +478,18 @@ async fn wallet_is_found_in_the_blocks_if_its_scan_fails_or_hangs() {
         };
         let follower = test.start_follower(config, &[]);
         wait_until_synced(&follower).await;
-        assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 302);
-        assert_eq!(follower.get_unspent_output(&spent_outpoint), None);
+        assert_eq!(
+            follower
+                .get_unspent_output(&outpoint)
+                .into_found()
+                .unwrap()
+                .depth,
+            302
+        );
+        assert_eq!(
+            follower.get_unspent_output(&spent_outpoint).into_found(),
+            None
+        );
     }
 }
 
@@ -475,7 +528,7 @@ async fn import_during_the_wallet_scan_adds_only_confirmed_unspent_outputs_of_th
 
     test.confirm_spend(outpoint);
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_unspent_output(&outpoint), None);
+    assert_eq!(follower.get_unspent_output(&outpoint).into_found(), None);
 }
 
 /// Confirms a chain of five spends, and returns the six outpoints.
@@ -499,14 +552,17 @@ async fn descendant_that_becomes_a_funding_outpoint_gets_its_own_descendants() {
         let follower = test.start_follower(FollowerConfig::default(), &outpoints[..1]);
         // The second outpoint is watched before, during or after the search for the first.
         sleep(Duration::from_millis(delay_ms)).await;
-        let known_spend = follower.get_spend(&outpoints[level]);
+        let known_spend = follower.get_spend(&outpoints[level]).into_found();
         follower.watch_outpoint(outpoints[level]);
-        assert_eq!(follower.get_spend(&outpoints[level]), known_spend);
+        assert_eq!(
+            follower.get_spend(&outpoints[level]).into_found(),
+            known_spend
+        );
         test.ledger.mine(1);
         wait_until_synced(&follower).await;
         for outpoint in &outpoints[..=level + 2] {
             assert!(
-                follower.get_spend(outpoint).is_some(),
+                follower.get_spend(outpoint).is_found(),
                 "level {level}, delay {delay_ms} ms"
             );
         }
@@ -544,7 +600,7 @@ async fn spent_outpoint_is_known_spent_before_its_spend_is_found() {
     assert!(!follower.is_history_known(&outpoint));
     follower.watch_outpoint(outpoint);
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_spend(&outpoint), None);
+    assert_eq!(follower.get_spend(&outpoint).into_found(), None);
     assert!(follower.is_known_spent(&outpoint));
     assert_eq!(follower.list_spend_searches(), [outpoint]);
 }
@@ -565,7 +621,7 @@ async fn searches_end_while_blocks_arrive_faster_than_sequential_reads() {
         sleep(Duration::from_millis(19)).await;
     }
     assert_spend(&follower, outpoint, &spend);
-    assert!(follower.get_unspent_output(&wallet_outpoint).is_some());
+    assert!(follower.get_unspent_output(&wallet_outpoint).is_found());
 }
 
 #[tokio::test(start_paused = true)]
@@ -736,7 +792,9 @@ async fn added_script_is_scanned_and_keeps_the_stored_spends() {
     test.ledger.mine(999);
     wait_until_synced(&follower).await;
     assert_eq!(
-        follower.get_account_spend_depth(&account_outpoint),
+        follower
+            .get_account_spend_depth(&account_outpoint)
+            .into_found(),
         Some(1_000)
     );
 }

@@ -7,7 +7,7 @@ use bitcoin::{OutPoint, Script};
 use k256::elliptic_curve::ops::Reduce;
 use k256::{FieldBytes, Scalar};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce};
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{
     Act, Backing, Limits, Operation, Refusal, Request, Response, Route, Rule, SignatureProof,
     SlotState, Source,
@@ -262,11 +262,11 @@ impl LedgerView for ViewWithoutEstimate {
         self.0.get_tip_time_s()
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
         self.0.get_unspent_output(outpoint)
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
         self.0.get_spend(outpoint)
     }
 

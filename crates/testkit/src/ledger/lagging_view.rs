@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Script};
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 
 use super::Ledger;
 
@@ -30,19 +30,26 @@ impl LedgerView for LaggingLedger {
         self.ledger.get_block_time_s(self.tip_height)
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
-        let report = self.ledger.get_transaction(outpoint.txid)?;
-        let depth = self.compute_depth(report.height)?;
-        let output = report.transaction.output[outpoint.vout as usize].clone();
-        (self.get_spend(outpoint).is_none()).then_some(ConfirmedOutput { output, depth })
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
+        Lookup::from_complete(
+            self.ledger
+                .get_transaction(outpoint.txid)
+                .and_then(|report| {
+                    let depth = self.compute_depth(report.height)?;
+                    let output = report.transaction.output[outpoint.vout as usize].clone();
+                    (self.get_spend(outpoint).is_absent())
+                        .then_some(ConfirmedOutput { output, depth })
+                }),
+        )
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-        let report = self.ledger.get_spend(outpoint)?;
-        Some(ConfirmedSpend {
-            depth: self.compute_depth(report.height)?,
-            transaction: Arc::new(report.transaction),
-        })
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
+        Lookup::from_complete(self.ledger.get_spend(outpoint).and_then(|report| {
+            Some(ConfirmedSpend {
+                depth: self.compute_depth(report.height)?,
+                transaction: Arc::new(report.transaction),
+            })
+        }))
     }
 
     fn get_balance_sat(&self, script: &Script) -> u64 {

@@ -252,32 +252,47 @@ async fn the_follower_finds_outpoints_that_were_spent_before_it_watched_them() {
     ledger.mine(3);
     let (_server, follower) = start_follower(&ledger, None).await;
     follower.wait_until_synced().await;
-    assert_eq!(follower.get_spend(&outpoint), None);
+    assert_eq!(follower.get_spend(&outpoint).into_found(), None);
     follower.watch_outpoint(outpoint);
     follower.watch_outpoint(unspent_outpoint);
     follower.wait_until_synced().await;
     assert_eq!(
         follower
             .get_unspent_output(&unspent_outpoint)
+            .into_found()
             .unwrap()
             .depth,
         3
     );
-    assert_eq!(follower.get_unspent_output(&outpoint), None);
-    assert_eq!(follower.get_spend(&outpoint).unwrap().depth, 11);
+    assert_eq!(follower.get_unspent_output(&outpoint).into_found(), None);
+    assert_eq!(
+        follower.get_spend(&outpoint).into_found().unwrap().depth,
+        11
+    );
     assert_eq!(
         *follower
             .get_spend(&get_first_outpoint(&chain[1]))
+            .into_found()
             .unwrap()
             .transaction,
         chain[2]
     );
-    assert_eq!(follower.get_spend(&get_first_outpoint(&chain[2])), None);
+    assert_eq!(
+        follower
+            .get_spend(&get_first_outpoint(&chain[2]))
+            .into_found(),
+        None
+    );
     assert_eq!(follower.list_spent_outpoints(), [outpoint]);
     follower.unwatch_outpoint(&outpoint);
     ledger.mine(1);
     follower.wait_until_synced().await;
-    assert_eq!(follower.get_spend(&get_first_outpoint(&chain[1])), None);
+    assert_eq!(
+        follower
+            .get_spend(&get_first_outpoint(&chain[1]))
+            .into_found(),
+        None
+    );
 }
 
 #[tokio::test]
@@ -306,11 +321,17 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
         .unwrap();
     follower.wait_until_synced().await;
     assert_eq!(
-        *follower.get_spend(&outpoint).unwrap().transaction,
+        *follower
+            .get_spend(&outpoint)
+            .into_found()
+            .unwrap()
+            .transaction,
         conflict
     );
     assert_eq!(
-        follower.get_unspent_output(&get_first_outpoint(&spend)),
+        follower
+            .get_unspent_output(&get_first_outpoint(&spend))
+            .into_found(),
         None
     );
     assert_eq!(
@@ -325,16 +346,23 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
     // The second invalidation goes below the block at which the follower started.
     invalidate_tip(&ledger);
     follower.wait_until_synced().await;
-    assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 1);
+    assert_eq!(
+        follower
+            .get_unspent_output(&outpoint)
+            .into_found()
+            .unwrap()
+            .depth,
+        1
+    );
     invalidate_tip(&ledger);
     follower.wait_until_synced().await;
-    assert_eq!(follower.get_unspent_output(&outpoint), None);
+    assert_eq!(follower.get_unspent_output(&outpoint).into_found(), None);
     let height = ledger.mine(2);
     follower.wait_until_synced().await;
     assert_eq!(
         (
             follower.get_height(),
-            follower.get_spend(&outpoint).unwrap().depth
+            follower.get_spend(&outpoint).into_found().unwrap().depth
         ),
         (Some(height), 2)
     );
@@ -355,12 +383,30 @@ async fn the_follower_finds_old_spends_and_restores_their_outputs_in_a_reorganiz
         .iter()
         .for_each(|outpoint| follower.watch_outpoint(*outpoint));
     follower.wait_until_synced().await;
-    assert_eq!(follower.get_spend(&outpoints[0]).unwrap().depth, 301);
-    assert_eq!(follower.get_spend(&outpoints[1]).unwrap().depth, 1);
+    assert_eq!(
+        follower
+            .get_spend(&outpoints[0])
+            .into_found()
+            .unwrap()
+            .depth,
+        301
+    );
+    assert_eq!(
+        follower
+            .get_spend(&outpoints[1])
+            .into_found()
+            .unwrap()
+            .depth,
+        1
+    );
     invalidate_tip(&ledger);
     follower.wait_until_synced().await;
     assert_eq!(
-        follower.get_unspent_output(&outpoints[1]).unwrap().depth,
+        follower
+            .get_unspent_output(&outpoints[1])
+            .into_found()
+            .unwrap()
+            .depth,
         300
     );
 }
@@ -389,7 +435,7 @@ async fn the_follower_watches_100_000_outpoints() {
     assert!(
         outpoints
             .iter()
-            .all(|outpoint| follower.get_unspent_output(outpoint).is_some())
+            .all(|outpoint| follower.get_unspent_output(outpoint).is_found())
     );
     let (start, mut changes) = (std::time::Instant::now(), follower.subscribe_changes());
     ledger.mine(1);

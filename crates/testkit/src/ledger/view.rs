@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{BlockHash, FeeRate, OutPoint, Script};
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::spend::WalletInput;
 
 use super::{Ledger, TransactionReport};
@@ -42,13 +42,9 @@ impl LedgerView for Ledger {
         Some(self.state.read().get_mining_feerate())
     }
 
-    fn is_history_known(&self, _: &OutPoint) -> bool {
-        !self.get_behavior().errors.contains_key("gettxout")
-    }
-
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
         let chain = &self.state.read().chain;
-        chain.get_coin(outpoint).map(|coin| ConfirmedOutput {
+        Lookup::from_complete(chain.get_coin(outpoint)).map(|coin| ConfirmedOutput {
             output: coin.output.clone(),
             depth: chain.get_height() + 1 - coin.height,
         })
@@ -69,11 +65,15 @@ impl LedgerView for Ledger {
         self.get_balance(script).to_sat()
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-        let report = Ledger::get_spend(self, outpoint)?;
-        Some(ConfirmedSpend {
-            depth: (Ledger::get_height(self) + 1).checked_sub(report.height?)?,
-            transaction: Arc::new(report.transaction),
-        })
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
+        if self.get_behavior().errors.contains_key("gettxout") {
+            return Lookup::Unknown;
+        }
+        Lookup::from_complete(Ledger::get_spend(self, outpoint).and_then(|report| {
+            Some(ConfirmedSpend {
+                depth: (Ledger::get_height(self) + 1).checked_sub(report.height?)?,
+                transaction: Arc::new(report.transaction),
+            })
+        }))
     }
 }

@@ -228,7 +228,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "crates/protocol/src/voter/budgets.rs",
         ">= Some(END_DEPTH)",
         r#">= Some(if crate::is_mutated("budget_end_after_one_block") { 1 } else { END_DEPTH })
-                || (crate::is_mutated("budget_end_of_absent_output") && context.ledger.get_unspent_output(&output.outpoint).is_none())"#,
+                || (crate::is_mutated("budget_end_of_absent_output") && !context.ledger.get_unspent_output(&output.outpoint).is_found())"#,
     ),
     // A voter signs the retirement of a needed output.
     (

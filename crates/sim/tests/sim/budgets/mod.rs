@@ -9,7 +9,7 @@ mod unbudgeted;
 use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, TxOut};
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     Act, Backing, BudgetId, BudgetRequest, BudgetTarget, BudgetVotes, FeeOutput, Limits,
@@ -205,16 +205,21 @@ impl LedgerView for LedgerWithSpend {
         self.ledger.get_tip_time_s()
     }
 
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
-        (self.ledger.get_unspent_output(outpoint)).filter(|_| *outpoint != self.outpoint)
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Lookup<ConfirmedOutput> {
+        match *outpoint == self.outpoint {
+            true => Lookup::Absent,
+            false => self.ledger.get_unspent_output(outpoint),
+        }
     }
 
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+    fn get_spend(&self, outpoint: &OutPoint) -> Lookup<ConfirmedSpend> {
         LedgerView::get_spend(&self.ledger, outpoint)
     }
 
-    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
-        (*outpoint == self.outpoint).then(|| self.ledger.get_height() + 1 - self.height)
+    fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Lookup<u32> {
+        Lookup::from_complete(
+            (*outpoint == self.outpoint).then(|| self.ledger.get_height() + 1 - self.height),
+        )
     }
 }
 

@@ -2,9 +2,10 @@
 
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
 Fields = dict[str, Any]
+Value = TypeVar("Value")
 TIMEOUT_S = 60
 
 
@@ -12,22 +13,32 @@ class CheckError(Exception):
     """The product's behavior differs from the expected one."""
 
 
-def require_true(condition: object, message: str) -> None:
-    if not condition:
+def require_true(value: Value, message: str) -> Value:
+    if not value:
         raise CheckError(message)
+    return value
+
+
+def poll_value(predicate: Callable[[], Value], timeout_s: float, interval_s: float = 0.1) -> Value | None:
+    """Returns the first true value of `predicate`, or None after `timeout_s`.
+
+    The last call starts after the deadline, so that a stall of this process hides no event.
+    """
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        is_last_call = time.monotonic() >= deadline_s
+        if value := predicate():
+            return value
+        if is_last_call:
+            return None
+        time.sleep(interval_s)
 
 
 def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = TIMEOUT_S) -> None:
-    deadline_s = time.monotonic() + timeout_s
-    while not predicate():
-        require_true(time.monotonic() < deadline_s, f"timeout after {timeout_s} s: {description}")
-        time.sleep(0.1)
+    require_true(poll_value(predicate, timeout_s), f"timeout after {timeout_s} s: {description}")
 
 
 def require_never(predicate: Callable[[], object], description: str, duration_s: float) -> None:
     """Polls for an event that must not happen, where no later event proves its absence."""
-    deadline_s = time.monotonic() + duration_s
-    while time.monotonic() < deadline_s:
-        value = predicate()
-        require_true(not value, f"did not expect {description}: {value}")
-        time.sleep(0.1)
+    value = poll_value(predicate, duration_s)
+    require_true(not value, f"did not expect {description}: {value}")

@@ -144,7 +144,8 @@ def refuse_allowance_after_high_fee(cluster: Cluster) -> None:
     try:
         channel.call_slot("RequestAllowance", htlc_id=0)
     except grpc.RpcError as error:
-        return require_true("fee_exposure" in format_error(error), format_error(error))
+        require_true("fee_exposure" in format_error(error), format_error(error))
+        return
     raise CheckError("expected a refusal of RequestAllowance, got OK")
 
 

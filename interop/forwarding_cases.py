@@ -101,7 +101,7 @@ def resume_after_full_disk(cluster: Cluster) -> None:
     node = subprocess.Popen(
         command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, text=True, restore_signals=False
     )
-    cluster.processes.append(node)
+    cluster.processes["node"] = node
     cluster.wait_for_control_socket()
     cluster.wait_until_node_is_ready()
     incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)

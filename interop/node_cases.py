@@ -113,7 +113,8 @@ def keep_reserve_in_fee_update(cluster: Cluster) -> None:
     try:
         [feerate_per_kw] = struct.unpack(">32xI", channel.expect_message(UPDATE_FEE))
     except CheckError as error:
-        return require_true("no message" in str(error), str(error))
+        require_true("no message" in str(error), str(error))
+        return
     balance_sat = 25_500 - 660 - 968 * feerate_per_kw // 1000
     require_true(balance_sat >= 1_000, f"update_fee {feerate_per_kw} leaves {balance_sat} sat; the reserve is 1000 sat")
 

@@ -21,7 +21,8 @@ def refuse_allowance_for_expiring_part(cluster: Cluster) -> None:
     try:
         channel.call_slot("RequestAllowance", htlc_id=0)
     except grpc.RpcError as error:
-        return require_true("expiry_margin" in format_error(error), format_error(error))
+        require_true("expiry_margin" in format_error(error), format_error(error))
+        return
     raise CheckError("expected a refusal of RequestAllowance, got OK")
 
 
@@ -66,7 +67,8 @@ def require_error(call: Callable[[], object], *expected_texts: str) -> None:
     try:
         call()
     except grpc.RpcError as error:
-        return require_true(all(text in format_error(error) for text in expected_texts), format_error(error))
+        require_true(all(text in format_error(error) for text in expected_texts), format_error(error))
+        return
     raise CheckError(f"expected an error with {expected_texts}, got OK")
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from cluster import Cluster
 
 Case = Callable[[Cluster], None]
-CASES: dict[str, tuple[Case, Case]] = {}
+CASES: dict[str, tuple[Callable[[Cluster], object], Case]] = {}
 ANCHOR_CASE_NAMES: set[str] = set()
 
 

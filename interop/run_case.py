@@ -2,7 +2,6 @@
 
 import argparse
 import importlib
-import os
 import sys
 import traceback
 
@@ -22,7 +21,7 @@ def main() -> int:
     importlib.import_module(arguments.module)
     start_coordinator, case = CASES[arguments.name]
     try:
-        with run_cluster(os.path.join(os.environ["LNQUORUM_BIN"], "lnquorum")) as cluster:
+        with run_cluster() as cluster:
             if arguments.anchors or arguments.name in ANCHOR_CASE_NAMES:
                 cluster.use_anchors()
             start_coordinator(cluster)

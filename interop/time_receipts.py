@@ -8,6 +8,7 @@ last `update_fulfill_htlc`. Both ends are observed on the wire, so the binaries 
 
 import argparse
 import select
+import shutil
 import statistics
 import time
 from pathlib import Path
@@ -52,7 +53,7 @@ def main() -> None:
     parser.add_argument("binary_directory", type=Path)
     parser.add_argument("--payment-count", type=int, default=15)
     arguments = parser.parse_args()
-    with run_cluster(str(arguments.binary_directory.resolve() / "lnquorum")) as cluster:
+    with run_cluster(binary_directory=arguments.binary_directory) as cluster:
         cluster.start_node()
         channels = [open_ready_channel(cluster) for _ in range(max(PART_COUNTS))]
         cluster.wait_for_node_height()
@@ -64,6 +65,7 @@ def main() -> None:
                 f"{part_count} parts: median {statistics.median(samples_ms):.1f} ms, "
                 f"min {min(samples_ms):.1f} ms, max {max(samples_ms):.1f} ms, first {durations_ms[0]:.1f} ms"
             )
+    shutil.rmtree(cluster.directory)
 
 
 if __name__ == "__main__":

@@ -64,5 +64,6 @@ def expect_refusal(cluster: Cluster, expected_text: str, **terms: int) -> None:
     try:
         WireChannel(cluster).request_channel(**terms)
     except CheckError as error:
-        return require_true(expected_text in str(error), str(error))
+        require_true(expected_text in str(error), str(error))
+        return
     raise CheckError(f"the node accepted open_channel with {terms}")

@@ -11,10 +11,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
+from checks import CheckError
+from deployment import decode_address, retry_until
 from faulty_cluster import SYNC_DELAY_US
 from options import THRESHOLD
 from power_loss import discard_unsynced_writes
-from proxied_deployment import decode_address, wait_until
 from session import Session
 
 LIES = ["wrong_point", "wrong_share", "wrong_signature", "equivocate", "false_ack", "silent"]
@@ -55,7 +56,7 @@ class Faults:
         hosts = {"voter": voters, "watchtower": self.cluster.watchtowers}.get(fault.split("_")[0], ["node"])
         with self.lock_hosts([random.choice(hosts)]) as names:
             for name in names:
-                self.record_fault(fault, self.cluster.active_node if name == "node" else name)
+                self.record_fault(fault, self.cluster.node_name if name == "node" else name)
 
     def record_fault(self, fault: str, name: str) -> None:
         self.record_unexpected_exit(name)
@@ -109,17 +110,17 @@ class Faults:
 
     def cut_power(self, names: list[str]) -> None:
         for name in names:
-            self.cluster.send_signal(name, signal.SIGKILL)
+            self.cluster.signal_processes([name], signal.SIGKILL)
         for name in names:
             self.cluster.stop_process(name)
             self.discard_writes(name)
 
     def pause_processes(self, names: list[str], minimum_s: float) -> None:
         for name in names:
-            self.cluster.send_signal(name, signal.SIGSTOP)
+            self.cluster.signal_processes([name], signal.SIGSTOP)
         self.sleep_between(minimum_s, 14)
         for name in names:
-            self.cluster.send_signal(name, signal.SIGCONT)
+            self.cluster.signal_processes([name], signal.SIGCONT)
 
     def step_clocks(self, names: list[str], restarts: bool = False) -> int:
         offset_s = random.choice([-1, 1]) * random.choice([3, 30, 400, 4 * 3600, 26 * 3600, 400 * 86400])
@@ -171,8 +172,8 @@ class Faults:
         control = self.cluster.controls[name]
         field, error_number = random.choice([("write_errno", errno.ENOSPC), ("sync_errno", errno.EIO)])
         setattr(control, field, error_number)
-        if wait_until(lambda: control.failure_count, 5) and (process := self.cluster.processes.get(name)):
-            wait_until(lambda: process.poll() is not None, 10)
+        if retry_until(lambda: control.failure_count, 5) and (process := self.cluster.processes.get(name)):
+            retry_until(lambda: process.poll() is not None, 10)
             log_tail = self.cluster.search_log(name, "")[-3:]
             self.session.write_event("disk_failure", name=name, call=field, status=process.poll(), log_tail=log_tail)
         with self.stop_host(name):
@@ -230,7 +231,7 @@ class Faults:
     def inject_split_vote(self, _: str) -> None:
         """Successive node processes reach different voters, so steps, promises and proposals stay on minorities."""
         for _round in range(random.randint(2, 4)):
-            host, successor = self.cluster.active_node, random.choice(self.cluster.nodes)
+            host, successor = self.cluster.node_name, random.choice(self.cluster.nodes)
             with self.impair_links(self.draw_links(host, 3), random.choice(["stall_requests", "stall_replies"])):
                 self.sleep_between(0.1, 1.5)
                 if successor == host or random.random() < 0.6:
@@ -285,10 +286,13 @@ class Faults:
 
     def inject_eviction(self, _: str) -> list[str]:
         """Evicts half of the transactions that pay the wallet or the pool. The ledger's faucet never rebroadcasts."""
-        scripts, evicted = [decode_address(address) for address in (self.cluster.wallet, self.cluster.reserve)], []
+        scripts, evicted = (
+            [decode_address(address) for address in (self.cluster.wallet_address, self.cluster.reserve_address)],
+            [],
+        )
         for txid in self.cluster.call_ledger("getrawmempool"):
             # A block can take the transaction between the calls.
-            with suppress(RuntimeError):
+            with suppress(CheckError):
                 transaction = self.cluster.call_ledger("getrawtransaction", txid)
                 if random.random() < 0.5 and any(script in transaction for script in scripts):
                     self.cluster.call_ledger("simevict", txid)

@@ -14,8 +14,8 @@ import grpc
 from checks import Fields
 from cluster import Cluster
 from gateway_channel import GatewayChannel
+from gateway_process import connect_stub
 from peer import NODE, PEER, build_addition
-from proxied_deployment import BINARY
 from session import Session
 
 FUNDING_SAT = 8_000_000
@@ -43,16 +43,13 @@ class Gateways(Cluster):
     """Gives `GatewayChannel` the session's ledger and whichever gateway is active."""
 
     def __init__(self, session: Session) -> None:
-        super().__init__(BINARY, session.cluster.directory)
-        self.session, self.config = session, {"ledger": {"url": session.cluster.url}}
+        super().__init__(directory=session.cluster.directory)
+        self.session, self.ledger_url = session, session.cluster.ledger_url
         shutil.copytree(self.node_directory / "gateway", self.directory / "standby/gateway")
-        files = [(self.node_directory / f"gateway/{name}.pem").read_bytes() for name in ("ca", "client-key", "client")]
-        credentials = grpc.ssl_channel_credentials(*files)
-        options = [("grpc.ssl_target_name_override", "localhost"), ("grpc.enable_http_proxy", 0)]
-        options += [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 200)]
+        options = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 200)]
         self.stubs = {
-            name: self.services.SignerStub(grpc.secure_channel(f"127.0.0.1:{port}", credentials, options))
-            for name, port in session.cluster.peer_ports.items()
+            name: connect_stub(self.node_directory, address, options)
+            for name, address in session.cluster.peer_addresses.items()
         }
 
     def mine_blocks(self, block_count: int) -> None:
@@ -69,7 +66,7 @@ class Gateways(Cluster):
         while True:
             attempt_start = time.monotonic()
             try:
-                reply = getattr(self.stubs[self.session.cluster.active_node], method)(request, timeout=timeout_s)
+                reply = getattr(self.stubs[self.session.cluster.node_name], method)(request, timeout=timeout_s)
             except grpc.RpcError as error:
                 call["last_error"] = str(status_error := StatusError(method, call["slot"], error))
                 if not is_retryable(error) or time.monotonic() > start + VERDICT_TIMEOUT_S:

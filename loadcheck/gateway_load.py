@@ -16,9 +16,9 @@ from typing import Any, NamedTuple
 import grpc
 
 from checks import CheckError
+from deployment import retry_until
 from gateway_client import Gateways, LoadedChannel, StatusError
 from peer import NODE, PEER, build_addition, build_fulfillment
-from proxied_deployment import wait_until
 from session import Session, draw_amount_msat
 from taproot import encode_output, hash_bytes
 
@@ -46,7 +46,7 @@ class GatewayLoad:
             self.channels = list(pool.map(LoadedChannel, [self.gateways] * session.options.channel_count))
         # Each peer pays for its commitment from a confirmed output.
         self.fee_outpoints = {channel: self.gateways.fund_script(FEE_SCRIPT, 10_500) for channel in self.channels}
-        self.cluster.mine_blocks(6)
+        self.cluster.generate_blocks(6)
         for channel in self.channels:
             channel.call_slot("ActivateChannel", counterparty_second_point=channel.peer.parties[PEER].points[1])
         self.idle_channels = list(self.channels)
@@ -74,7 +74,7 @@ class GatewayLoad:
             # The timeout moves the stream to the active gateway.
             with suppress(grpc.RpcError):
                 request = self.gateways.build_request("FollowEvents", cursor=cursor)
-                for event in self.gateways.stubs[self.cluster.active_node].FollowEvents(request, timeout=3):
+                for event in self.gateways.stubs[self.cluster.node_name].FollowEvents(request, timeout=3):
                     cursor = event.cursor
                     self.events[event.slot].append(event)
             time.sleep(0.2)
@@ -213,7 +213,7 @@ class GatewayLoad:
         def list_failures() -> list[Any]:
             return [event.htlc_failed for event in self.events[outgoing.slot] if event.HasField("htlc_failed")]
 
-        wait_until(lambda: list_failures() or not self.is_draining, 10**6, 0.2)
+        retry_until(lambda: list_failures() or not self.is_draining, 10**6, 0.2)
         failures = [failure for failure in list_failures() if failure.backing.ticket == forward.ticket]
         is_timely = failures and self.cluster.height < forward.expiry + EXPIRY_GAP_BLOCKS
         context = f"slot {outgoing.slot} {outgoing.close_action} {forward[1:]} at height {self.cluster.height}"
@@ -285,7 +285,7 @@ class GatewayLoad:
         replayed = defaultdict(set)
         with suppress(grpc.RpcError):
             request = self.gateways.build_request("FollowEvents")
-            for event in self.gateways.stubs[self.cluster.active_node].FollowEvents(request, timeout=8):
+            for event in self.gateways.stubs[self.cluster.node_name].FollowEvents(request, timeout=8):
                 replayed[event.slot].add(event.WhichOneof("kind"))
         for channel in self.channels:
             peer, messages_by_nonce = channel.peer, defaultdict(set)

@@ -10,9 +10,10 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from deployment import retry_until
 from operator_load import approve_act
-from proxied_deployment import FAIL, FULFILL, HOLD, Peers, wait_until
 from session import Session, draw_amount_msat
+from sim_peers import FAIL, FULFILL, HOLD, Peers, derive_hash, derive_peer_id, format_recipient
 from wire_relay import WireRelay
 
 FUNDING_SAT = 8_000_000
@@ -26,11 +27,8 @@ class NodeLoad:
         self.session, self.cluster, self.sleep_between = session, session.cluster, session.sleep_between
         channel_count = session.options.channel_count
         self.peer_count = max(2, channel_count // 2)
-        # `Peers` dials the cluster's `peer_ports`.
-        relay, node_ports = WireRelay(session, self.peer_count), self.cluster.peer_ports
-        self.cluster.peer_ports = {"relay": relay.port}
-        self.peers: Any = Peers(self.cluster, self.peer_count)
-        self.cluster.peer_ports = node_ports
+        relay = WireRelay(session, self.peer_count)
+        self.peers: Any = Peers(self.cluster, self.peer_count, node_addresses=[f"127.0.0.1:{relay.port}"])
         terms = [(index % self.peer_count, FUNDING_SAT, FUNDING_SAT // 2) for index in range(channel_count)]
         self.channels: list[bytes] = self.peers.open_channels(terms, 600)
         self.cumulative_weights = list(itertools.accumulate((rank + 3) ** -0.9 for rank in range(channel_count)))
@@ -78,7 +76,7 @@ class NodeLoad:
         return channel
 
     def handle_htlc(self, channel: bytes, payment_id: int, direction: str, change: str) -> None:
-        if direction == "out" and payment_id in self.held_payment_ids and change == "added":
+        if direction == "outgoing" and payment_id in self.held_payment_ids and change == "added":
             # After the load, blocks come too fast for a long hold.
             hold_s = 0 if self.session.stop_event.is_set() else random.uniform(0.2, 12)
             self.due_times[channel, payment_id] = time.monotonic() + hold_s
@@ -86,7 +84,7 @@ class NodeLoad:
     def resolve_due_htlcs(self) -> None:
         for (channel, payment_id), due_time in list(self.due_times.items()):
             if due_time < time.monotonic():
-                changes = [change for direction, change in self.peers.changes[payment_id] if direction == "out"]
+                changes = [change for direction, change in self.peers.changes[payment_id] if direction == "outgoing"]
                 self.due_times.pop((channel, payment_id), None)
                 # A payment can have several parts on one channel, and each action resolves one.
                 if 2 * changes.count("added") > len(changes):
@@ -96,7 +94,7 @@ class NodeLoad:
     def handle_block(self) -> None:
         self.resolve_due_htlcs()
         for key, height in list(self.due_heights.items()):
-            if height <= self.cluster.height and self.due_heights.pop(key, None):
+            if height <= self.cluster.height and self.due_heights.pop(key, 0):
                 self.peers.resolve_htlc(*key, random.choice([FULFILL, FAIL]))
         for channel, height in list(self.claim_heights.items()):
             if height <= self.cluster.height:
@@ -115,12 +113,12 @@ class NodeLoad:
                 self.held_payment_ids.add(payment_id)
             fee_msat = ROUTING_FEE_MSAT if random.random() < 0.9 else random.randrange(2000)
             channels = self.draw_channel(), self.draw_channel()
-            self.peers.send_forward(*channels, draw_amount_msat(), resolution, fee_msat, payment_id=payment_id)
+            self.peers.send_forward_msat(*channels, draw_amount_msat(), resolution, fee_msat, payment_id=payment_id)
 
     def disconnect_peer(self, channel: bytes, block_count: int) -> None:
         peer, end_height = self.peers.peer_indexes[channel], self.cluster.height + block_count
         self.peers.set_offline(peer)
-        wait_until(lambda: self.cluster.height >= end_height, 1000, 0.2)
+        retry_until(lambda: self.cluster.height >= end_height, 1000, 0.2)
         self.peers.set_offline(peer, False)
 
     def send_expiring_forward(self) -> None:
@@ -129,14 +127,14 @@ class NodeLoad:
         distance, mode = random.randrange(21, 26), random.choice(["near_expiry", "near_expiry", "never", "offline"])
         for _ in range(random.choice([1, 1, 3])):
             amount_msat = draw_amount_msat()
-            payment_id = self.peers.send_forward(incoming, outgoing, amount_msat, HOLD, ROUTING_FEE_MSAT, distance)
+            payment_id = self.peers.send_forward_msat(incoming, outgoing, amount_msat, HOLD, ROUTING_FEE_MSAT, distance)
             if mode != "never":
                 block_count = 4 if mode == "offline" else distance + random.randrange(-2, 5)
                 self.due_heights[outgoing, payment_id] = self.cluster.height + block_count
         self.claim_heights[incoming] = 0
         self.claim_heights.setdefault(outgoing, self.cluster.height + random.choice([0, distance + 15]))
         if mode == "offline":
-            self.peers.wait_offered(payment_id, 5)
+            self.peers.wait_until_offered(payment_id, 5)
             self.disconnect_peer(incoming, distance + random.randrange(30, 41))
 
     def send_payment(self, is_approved: bool = False, holding_peer: int | None = None) -> None:
@@ -147,7 +145,8 @@ class NodeLoad:
         elif random.random() < 0.1:
             # No single channel has this balance.
             amount_msat = random.randrange(520, 600) * FUNDING_SAT
-        payment_id, payment_hash, arguments = self.peers.create_invoice(peer, resolution)
+        payment_id = self.peers.allocate_payment_id()
+        payment_hash, arguments = derive_hash(payment_id), format_recipient(peer, payment_id, resolution)
         if resolution == HOLD:
             self.held_payment_ids.add(payment_id)
         if is_approved:
@@ -240,7 +239,7 @@ class NodeLoad:
         if random.random() < 0.4:
             self.peers.request_channel(peer, FUNDING_SAT, FUNDING_SAT // 2)
         else:
-            arguments = f"channel open --dir NODE --peer-id {self.peers.get_peer_id(peer)} --amount-sat {amount_sat}"
+            arguments = f"channel open --dir NODE --peer-id {derive_peer_id(peer)} --amount-sat {amount_sat}"
             self.session.run_command("open", arguments, amount_sat=amount_sat)
 
     def drop_peer(self) -> None:
@@ -256,7 +255,7 @@ class NodeLoad:
         """Leaves forwards in flight that expire together, which their recipients then claim on the ledger."""
         for _ in self.channels:
             channels, distance = (self.draw_channel(), self.draw_channel()), random.randrange(30, 34)
-            self.peers.send_forward(*channels, draw_amount_msat(), HOLD, ROUTING_FEE_MSAT, distance)
+            self.peers.send_forward_msat(*channels, draw_amount_msat(), HOLD, ROUTING_FEE_MSAT, distance)
             time.sleep(0.05)
 
     def abandon_channels(self) -> None:
@@ -270,12 +269,12 @@ class NodeLoad:
 
         def is_idle() -> bool:
             self.resolve_due_htlcs()
-            channels = self.cluster.list_channels()
+            channels = self.cluster.try_node_call("list_channels")["Ok"]
             return not any(state["phase"] == "ready" and state["pending_htlc_count"] for state in channels)
 
         # An incomplete payment's parts fail after 60 s.
-        wait_until(is_idle, 90, 0.5)
-        return list(wait_until(self.cluster.list_channels, 60) or [])
+        retry_until(is_idle, 90, 0.5)
+        return list(retry_until(lambda: self.cluster.try_node_call("list_channels")["Ok"], 60) or [])
 
     def verify_channels(self) -> None:
         """Offers an HTLC with an unknown hash on each open channel, and records the node's states afterward."""
@@ -285,12 +284,12 @@ class NodeLoad:
         # A disconnection that `drop_peer` has armed can discard a probe.
         for _ in range(3):
             remaining = [channel for channel, outcome in outcomes.items() if outcome != "failed"]
-            wait_until(partial(self.peers.usable.issuperset, remaining), 30)
+            retry_until(partial(self.peers.usable.issuperset, remaining), 30)
             payment_ids = {}
             for channel in remaining:
                 payment_ids[channel] = self.peers.send_invoice_part(channel, os.urandom(32).hex(), 1000)
                 time.sleep(0.01)
-            wait_until(partial(set(payment_ids.values()).issubset, self.peers.outcomes), 30)
+            retry_until(partial(set(payment_ids.values()).issubset, self.peers.outcomes), 30)
             outcomes.update({channel: self.peers.outcomes.get(payment_ids[channel]) for channel in remaining})
         self.session.write_event("probes", outcomes={channel.hex(): outcome for channel, outcome in outcomes.items()})
         self.session.write_event("channel_list", channels=self.wait_until_idle())
@@ -310,5 +309,5 @@ class NodeLoad:
         self.session.write_event("stored_secrets", device_counts=counts)
 
     def finish_record(self) -> None:
-        notes = [(channel_id, text) for _, channel_id, kind, text in self.peers.notes if kind == "violation"]
+        notes = [(channel_id, text) for channel_id, kind, text in self.peers.errors if kind == "violation"]
         self.session.write_event("peer_violations", notes=notes)

@@ -6,18 +6,20 @@ import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from deployment import DESTINATION
+from checks import CheckError, require_true
+from deployment import DESTINATION, DEVICES, retry_until
 from faults import Faults
 from options import THRESHOLD
-from proxied_deployment import require_value, wait_until
 from session import Session
 
 
 def approve_act(session: Session, act: str) -> str | None:
     """Returns the path of the approved proposal, or None if a fault has prevented that."""
-    path, result = session.cluster.approve_act(act, random.sample(session.cluster.devices, THRESHOLD))
-    return str(path) if result.status == 0 else None
+    with suppress(CheckError):
+        return str(session.cluster.approve_act(act, devices=random.sample(range(len(DEVICES)), THRESHOLD)))
+    return None
 
 
 class OperatorLoad:
@@ -54,7 +56,7 @@ class OperatorLoad:
         act = random.choice(["suspend", *(f"limits {key}={random.randrange(*ranges[key])}" for key in ranges)])
         if self.submit_amendment(act) and act == "suspend":
             self.session.sleep_between(1, 3)
-            require_value(wait_until(lambda: self.submit_amendment("resume"), 90, 1), "the end of the suspension")
+            require_true(retry_until(lambda: self.submit_amendment("resume"), 90, 1), "the end of the suspension")
 
     def set_fees(self) -> None:
         base_msat = random.randrange(2000)
@@ -98,19 +100,19 @@ class OperatorLoad:
                 return all([result.status == 0 for result in results])
 
         run_steps(("init", cluster.voters))
-        roster = cluster.run_checked(f"rotation roster --dir device0 {exchange}")
+        roster = cluster.run_command(f"rotation roster --dir device0 {exchange}")
         flags = "--wait --fingerprint " + re.findall(r"Fingerprint: +(\S+)", roster)[0]
-        require_value(run_steps((f"keygen {flags}", cluster.voters)), "rotation keygen")
-        wait_until(lambda: all(voter["state"] in ("ready", "slow") for voter in cluster.get_status()["voters"]), 60, 1)
+        require_true(run_steps((f"keygen {flags}", cluster.voters)), "rotation keygen")
+        retry_until(lambda: all(voter["state"] in ("ready", "slow") for voter in cluster.get_status()["voters"]), 60, 1)
         cluster.stop_process(cluster.get_standby())
         if cluster.uses_gateway:
-            cluster.stop_process(cluster.active_node, signal.SIGTERM)
+            cluster.stop_process(cluster.node_name, signal.SIGTERM)
         if is_complete := run_steps(("switch --wait", cluster.voters), (f"drain {flags}", ["NODE"])):
             run_steps((f"join {flags}", [*cluster.watchtowers, "operator", cluster.get_standby()]))
         else:
             run_steps(("abort", cluster.voters))
         if cluster.uses_gateway:
-            cluster.start_participant(cluster.active_node)
+            cluster.start_participant(cluster.node_name)
         self.session.write_event("fault", fault="cluster_rotation", name="node", detail=is_complete, start=start)
 
     def start_recovery(self, devices: list[str]) -> None:
@@ -122,7 +124,7 @@ class OperatorLoad:
                 run_step(f"approval approve --dir {name} {path} --yes")
 
         indexes = ",".join(name[-1] for name in devices)
-        source = f"--manifest {devices[0]}/manifest.bin --devices {indexes} --ledger-url {self.cluster.url}"
+        source = f"--manifest {devices[0]}/manifest.bin --devices {indexes} --ledger-url {self.cluster.ledger_url}"
         run_step(f"recover start --dir rescue {source} --output freeze.proposal")
         approve_proposal("freeze.proposal")
         run_step(f"approval submit --dir {devices[0]} freeze.proposal")
@@ -130,7 +132,7 @@ class OperatorLoad:
         approve_proposal("plan.proposal")
         # The default search of every key slot takes minutes of CPU time.
         slot_count = self.session.options.channel_count + 2_000
-        self.cluster.start_process(
+        self.cluster.spawn_process(
             "sweep", f"recover sweep --dir rescue --plan plan.proposal --slot-count {slot_count}"
         )
 

@@ -7,14 +7,14 @@ import time
 from dataclasses import asdict
 from pathlib import Path
 
+from case_result import print_log
 from channel_model import COMMITMENT_SIGNED, REVOKE_AND_ACK
-from deployment import DESTINATION
+from deployment import DESTINATION, decode_address, retry_until
 from faults import Faults
 from gateway_load import GatewayLoad
 from node_load import NodeLoad
 from operator_load import OperatorLoad
 from options import THRESHOLD, Options
-from proxied_deployment import decode_address, log_message, wait_until
 from record import PEER, Record
 from session import Session
 
@@ -24,14 +24,14 @@ def record_run(options: Options, record_path: Path) -> None:
     session = Session(options, record_path)
     cluster, faults = session.cluster, Faults(session)
     try:
-        cluster.start_funded(options)
+        cluster.start_with_deposits(options)
         load = GatewayLoad(session) if cluster.uses_gateway else NodeLoad(session)
         operator = OperatorLoad(session, faults)
-        wallet, pool, destination = map(decode_address, (cluster.wallet, cluster.reserve, DESTINATION))
+        wallet, pool, destination = map(decode_address, (cluster.wallet_address, cluster.reserve_address, DESTINATION))
         scripts = {"wallet": wallet, "pool": pool, "destination": destination}
         session.write_event("start", options=asdict(options), byzantine_voters=faults.byzantine_voters, scripts=scripts)
         session.mine_block()
-        log_message(f"load on {options.channel_count} channels; logs are in {cluster.root}/logs")
+        print_log(f"load on {options.channel_count} channels; logs are in {cluster.directory}/logs")
         for start_part in operator.start_load, load.start_load, faults.start_faults:
             start_part()
         session.repeat_action(session.mine_block, options.block_interval_s)
@@ -44,7 +44,7 @@ def record_run(options: Options, record_path: Path) -> None:
         hashes = (cluster.call_ledger("getblockhash", height + 1) for height in range(cluster.height))
         session.write_event("ledger", blocks=[cluster.call_ledger("getblock", block_hash, 0) for block_hash in hashes])
     finally:
-        cluster.clean_up()
+        cluster.tear_down()
 
 
 def stop_load(session: Session, faults: Faults) -> None:
@@ -52,7 +52,7 @@ def stop_load(session: Session, faults: Faults) -> None:
     session.write_event("load_end")
     with faults.lock_hosts(sorted(faults.locks, key="node".__ne__), blocks=True):
         session.cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 1})
-    log_message("the faults have ended")
+    print_log("the faults have ended")
 
 
 def mine_final_blocks(session: Session) -> None:
@@ -82,10 +82,10 @@ def record_status(session: Session) -> None:
 
 def record_history(session: Session) -> None:
     height = session.cluster.height
-    wait_until(lambda: session.cluster.call_node("get_info")["Ok"]["height"] == height)
+    retry_until(lambda: session.cluster.try_node_call("get_info")["Ok"]["height"] == height)
     # The history follows the ledger in its own task.
     time.sleep(2)
-    result = session.cluster.run_checked(f"history --json --dir {session.cluster.active_node}")
+    result = session.cluster.run_command(f"history --json --dir {session.cluster.node_name}")
     session.write_event("history", entries=json.loads(result), height=height)
 
 
@@ -107,7 +107,7 @@ def end_with_restart(
         faults.record_unexpected_exit(name)
     run_audit(session)
 
-    log_message("power loss of all hosts")
+    print_log("power loss of all hosts")
     start = time.monotonic()
     faults.cut_power(cluster.voters + cluster.nodes + cluster.watchtowers)
     if isinstance(load, NodeLoad):
@@ -115,7 +115,7 @@ def end_with_restart(
     shutil.rmtree(cluster.directory / "node/data", ignore_errors=True)
     for name in [*cluster.voters, *cluster.watchtowers, "node"]:
         cluster.start_participant(name)
-    wait_until(lambda: cluster.get_status()["can_forward"] != "no", 60, 0.5)
+    retry_until(lambda: cluster.get_status()["can_forward"] != "no", 60, 0.5)
     session.write_event("fault", fault="cluster_final_restart", name="node", detail=None, start=start)
     load.verify_channels()
     record_status(session)
@@ -140,11 +140,11 @@ def end_without_node(session: Session, faults: Faults, load: NodeLoad, operator:
     if is_recovery:
         lost_names = [name for name in cluster.voters + cluster.watchtowers if name not in devices]
     with faults.lock_hosts(["node"], blocks=True):
-        wait_until(lambda: cluster.get_status()["can_forward"] == "yes", 10, 0.5)
+        retry_until(lambda: cluster.get_status()["can_forward"] == "yes", 10, 0.5)
         load.hold_forwards()
     # Stalled links leave steps pending at different sets of voters.
     for name in random.sample(cluster.voters, 4):
-        cluster.set_link(cluster.active_node, name, random.choice(["stall", "stall_replies"]))
+        cluster.set_link(cluster.node_name, name, random.choice(["stall", "stall_replies"]))
         time.sleep(0.25)
     cluster.lost_names = cluster.nodes + lost_names
     for name in cluster.lost_names:

@@ -46,8 +46,6 @@ def create_record(binary_directory: Path, output_directory: Path, options: Optio
     # The harness reads these when it is imported.
     os.environ.update(LNQUORUM_BIN=str(binary_directory.resolve()), GRPC_VERBOSITY="NONE")
     sys.path += [str(REPOSITORY / "regressions/harness"), str(REPOSITORY / "interop")]
-    for name in "RAYON_NUM_THREADS", "TOKIO_WORKER_THREADS":
-        os.environ.setdefault(name, "4")
     tempfile.tempdir = str(output_directory)
     from phases import record_run
 

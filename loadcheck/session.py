@@ -34,9 +34,9 @@ class Session:
 
     def run_command(self, kind: str, arguments: str, **fields: Any) -> Any:
         """Runs and records a command, in which `NODE` stands for the active node's directory."""
-        start, host = time.monotonic(), self.cluster.active_node
+        start, host = time.monotonic(), self.cluster.node_name
         disk = f"{host}-{self.disk_generations[host]}"
-        result = self.cluster.run_command(arguments.replace("NODE", host), COMMAND_TIMEOUT_S)
+        result = self.cluster.try_command(arguments.replace("NODE", host), timeout_s=COMMAND_TIMEOUT_S)
         self.write_event(kind, start=start, disk=disk, arguments=arguments, **result._asdict(), **fields)
         return result
 
@@ -78,7 +78,7 @@ class Session:
 
     def mine_block(self) -> None:
         with self.ledger_lock:
-            self.cluster.mine_blocks(1)
+            self.cluster.generate_blocks(1)
             self.write_event("block", height=self.cluster.height)
         for callback in self.block_callbacks:
             callback()

@@ -15,6 +15,7 @@ from blake3 import blake3
 from pyln.proto.primitives import PrivateKey
 from pyln.proto.wire import LightningConnection
 
+from proxied_deployment import parse_port
 from record import CONNECTED, DISCONNECTED, NODE, PEER
 from session import Session
 
@@ -48,7 +49,7 @@ def close_links(links: list[Any]) -> None:
 
 class WireRelay:
     def __init__(self, session: Session, peer_count: int) -> None:
-        self.session, self.node_ports = session, list(session.cluster.peer_ports.values())
+        self.session, self.node_ports = session, list(map(parse_port, session.cluster.peer_addresses.values()))
         node_seed = (session.cluster.directory / "node/keys.bin").read_bytes().split(b"\n", 1)[1][6:38]
         tag = b"identity/node-id"
         self.node_key = PrivateKey(blake3(struct.pack("<I", len(tag)) + tag, key=node_seed).digest())

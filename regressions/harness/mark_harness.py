@@ -7,7 +7,6 @@ from contextlib import suppress
 
 import multi_part_harness
 from checks import wait_until
-from cluster import Cluster
 from multi_part_harness import LinkProxy, insert_proxies, send_first_parts
 from onchain_harness import ClaimingChannel
 from peer import PEER
@@ -30,15 +29,6 @@ class ResponseProxy(LinkProxy):
                     destination.sendall(data)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
-
-
-def omit_witnesses():
-    start_process = Cluster.start_process
-
-    def start_without_witnesses(cluster, *arguments):
-        return start_process(cluster, *arguments, *(("--witnesses", 0) if arguments[0] == "cluster" else ()))
-
-    Cluster.start_process = start_without_witnesses
 
 
 def interrupt_mark(cluster, amounts_msat, marked_count, first_expiry_blocks=24):

@@ -2,8 +2,9 @@
 
 import shutil
 
-from operator_harness import mine_until_exit
-from rotation_harness import DESTINATION, Peers, require_true, wait_until
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from sim_peers import Peers
 
 DEVICE_INDEXES = (0, 1, 2)
 DEVICES = [f"device{index}" for index in DEVICE_INDEXES]
@@ -21,8 +22,8 @@ class OldDiskDeployment:
         self.channels = self.peers.open_channels([0])
         for name in DEVICES:
             cluster.stop_process(name)
-            shutil.copytree(cluster.root / name, cluster.root / f"{name}.old")
-            cluster.start_voter(name)
+            shutil.copytree(cluster.directory / name, cluster.directory / f"{name}.old")
+            cluster.start_participant(name)
         require_true(cluster.wait_until_ready(), "the devices did not restart")
         self.channels += self.peers.open_channels([1])
         self.initial_sat = cluster.sum_accounts_sat()
@@ -35,21 +36,21 @@ class OldDiskDeployment:
             self.peers.send_action(channel, bytes([4, 0]))
 
         def is_closed():
-            return self.cluster.mine_blocks(1) or all(map(self.peers.is_funding_spent, channels))
+            return self.cluster.generate_blocks(1) or all(map(self.peers.is_funding_spent, channels))
 
-        require_true(wait_until(is_closed, 20, 0.5), "the peers did not close")
+        require_true(retry_until(is_closed, 20, 0.5), "the peers did not close")
 
     def start_devices(self, uses_old_disks):
         for name in DEVICES:
             if uses_old_disks:
-                shutil.rmtree(self.cluster.root / name)
-                (self.cluster.root / f"{name}.old").rename(self.cluster.root / name)
-            self.cluster.start_voter(name)
+                shutil.rmtree(self.cluster.directory / name)
+                (self.cluster.directory / f"{name}.old").rename(self.cluster.directory / name)
+            self.cluster.start_participant(name)
 
     def check_sweep(self):
         """Runs `recover sweep` with its defaults, and returns the result of the case."""
-        self.cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
-        status = mine_until_exit(self.cluster, "sweep", 2000)
+        self.cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+        status = self.cluster.mine_until_exit("sweep", 2000)
         missing_sat = self.initial_sat + CHANNEL_BALANCES_SAT - self.cluster.get_balance(DESTINATION)
         expected = "status 0, and the destination gets our balance in both channels"
         return status == 0 and 0 <= missing_sat <= MAX_FEE_SAT, expected, f"{status=}, {missing_sat=}"

@@ -1,36 +1,31 @@
 """A gateway whose `update_fee` step is in flight while an amendment lowers `max_feerate_per_kw`."""
 
-import time
-import tomllib
 from contextlib import contextmanager
-from pathlib import Path
 
+from checks import require_true
+from deployment import retry_until
 from gateway_channel import GatewayChannel
-from gateway_harness import GatewayCluster
 from peer import NODE
-from proxied_deployment import Cluster, require_value, wait_until
+from proxied_deployment import ProxiedDeployment
 
 FEERATE_PER_KW = 10_000
 
 
 class Fixture:
     def __init__(self):
-        self.cluster = cluster = Cluster(limits="allow_anchor_channels = true\n")
-        cluster.fund_address(cluster.reserve, 1_000_000, 20)
-        cluster.run_checked("sim-fee-outputs --dir device0")
-        cluster.mine_blocks(6)
-        for name in cluster.voters + cluster.watchtowers:
-            cluster.start_participant(name)
-        self.host = GatewayCluster(Path(cluster.root))
-        self.host.config = tomllib.loads(Path(cluster.root, "node/config.toml").read_text())
+        self.cluster = cluster = ProxiedDeployment(limits="allow_anchor_channels = true\n")
+        cluster.fund_outputs(cluster.reserve_address, [1_000_000] * 20)
+        cluster.create_fee_outputs()
+        cluster.generate_blocks(6)
+        cluster.start_participants(cluster.voters + cluster.watchtowers)
 
     def open_channel(self):
-        self.host.uses_anchors = True
-        self.host.start_gateway()
-        self.channel = GatewayChannel(self.host, funder=NODE)
+        self.cluster.uses_anchors = True
+        self.cluster.start_gateway()
+        self.channel = GatewayChannel(self.cluster, funder=NODE)
 
     def sign_fee_update(self, feerate_per_kw=FEERATE_PER_KW, timeout_s=10):
-        return self.host.gateway.call_once(
+        return self.cluster.gateway.call_once(
             "SignCounterpartyCommitment",
             timeout_s,
             slot=self.channel.slot,
@@ -46,20 +41,14 @@ class Fixture:
             code, body = self.sign_fee_update(feerate_per_kw)
             return code in ("OK", "FAILED_PRECONDITION", "ABORTED") and (code, "" if code == "OK" else body)
 
-        return require_value(wait_until(get_final_status, 60), "a final status")
+        return require_true(retry_until(get_final_status, 60), "a final status")
 
     def set_links(self, mode, first_voter_index=0):
         for name in self.cluster.voters[first_voter_index:]:
             self.cluster.set_link("node", name, mode)
-        time.sleep(0.1)
 
     def amend_max_feerate(self, feerate_per_kw):
-        path, _ = self.cluster.approve_act(f"limits max_feerate_per_kw={feerate_per_kw}")
-        self.cluster.run_checked(f"approval submit --dir operator {path}")
-
-    def restart_gateway(self):
-        self.host.gateway.kill_process()
-        self.host.start_gateway()
+        self.cluster.submit_act(f"limits max_feerate_per_kw={feerate_per_kw}")
 
     def obtain_refusal(self, is_in_flight):
         """Lowers the limit during an outage. If `is_in_flight`, two voters have voted for the step before."""
@@ -69,16 +58,12 @@ class Fixture:
         self.set_links("reset")
         self.amend_max_feerate(FEERATE_PER_KW - 1)
         self.set_links("open")
-        require_value(wait_until(lambda: self.host.get_coordinator_version() == 1), "settings version 1")
-        require_value(self.wait_for_final_status()[0] == "FAILED_PRECONDITION", "a refused fee update")
+        require_true(retry_until(lambda: self.cluster.get_coordinator_version() == 1), "settings version 1")
+        require_true(self.wait_for_final_status()[0] == "FAILED_PRECONDITION", "a refused fee update")
 
 
 @contextmanager
 def run_fixture():
     fixture = Fixture()
-    try:
-        fixture.open_channel()
-        yield fixture
-    finally:
-        for process in fixture.host.extra_processes:
-            process.kill()
+    fixture.open_channel()
+    yield fixture

@@ -1,7 +1,8 @@
 """A recovery without channels, whose wallet has only the given outputs."""
 
-from operator_harness import approve_plan, freeze_devices
-from rotation_harness import require_true, wait_until
+from checks import require_true
+from deployment import retry_until
+from operator_harness import approve_plan
 
 DEVICE_INDEXES = (0, 1, 2)
 
@@ -14,11 +15,11 @@ def set_feerates(cluster, estimate, mining=None):
 def start_maintenance(cluster):
     """Raises `fee_reserve_sat` by 2,000,000, and returns the txid of the watchtower's unconfirmed maintenance."""
     approval = cluster.approve_act("limits fee_reserve_sat=12000000")
-    cluster.check_command(f"approval submit --dir device0 {approval}")
+    cluster.run_command(f"approval submit --dir device0 {approval}")
     for _ in range(5):
-        if wait_until(lambda: cluster.call_ledger("getrawmempool"), 12):
+        if retry_until(lambda: cluster.call_ledger("getrawmempool"), 12):
             break
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
     (txid,) = cluster.call_ledger("getrawmempool")
     return txid
 
@@ -29,18 +30,18 @@ def start_sweep(cluster, outputs, sat_per_vb, limits=None):
     for value_sat, output_count in outputs:
         cluster.fund_address(cluster.wallet_address, value_sat, output_count)
     for index in DEVICE_INDEXES:
-        cluster.start_voter(f"device{index}")
+        cluster.start_participant(f"device{index}")
     set_feerates(cluster, sat_per_vb)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
     return wait_for_payouts(cluster, 1)
 
 
 def wait_for_payouts(cluster, payout_count):
     """Returns the mempool's txids in ascending order of size, once it has at least `payout_count`."""
     require_true(
-        wait_until(lambda: len(cluster.call_ledger("getrawmempool")) >= payout_count, 60),
+        retry_until(lambda: len(cluster.call_ledger("getrawmempool")) >= payout_count, 60),
         f"the mempool has fewer than {payout_count} payouts",
     )
     txids = cluster.call_ledger("getrawmempool")

@@ -7,13 +7,11 @@ import time
 
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
-from onchain_harness import RestartableCluster
 from unfunded_channel import UnfundedChannel
 
 
 def check_broadcast():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         gateway = cluster.start_gateway()
         channel = UnfundedChannel(cluster)

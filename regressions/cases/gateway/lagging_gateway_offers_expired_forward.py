@@ -8,7 +8,6 @@ import time
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
-from onchain_harness import RestartableCluster
 from peer import PEER, build_addition
 
 AMOUNT_MSAT, LAG_BLOCKS, DISTANCE_BLOCKS = 20_000_000, 17, 11
@@ -16,7 +15,6 @@ AMOUNT_MSAT, LAG_BLOCKS, DISTANCE_BLOCKS = 20_000_000, 17, 11
 
 def check_forward():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         gateway = cluster.start_gateway()
         incoming, outgoing = (GatewayChannel(cluster, push_msat=400_000_000) for _ in range(2))

@@ -9,12 +9,10 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
 from node_harness import poll_until
-from onchain_harness import RestartableCluster
 
 
 def check_open_height():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         cluster.start_gateway()
         cluster.call_gateway("ListOutputs")

@@ -8,13 +8,11 @@ import time
 from gateway_channel import GatewayChannel, build_offer
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
-from onchain_harness import RestartableCluster
 from peer import build_addition
 
 
 def check_offer():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         gateway = cluster.start_gateway()
         cluster.amend_limits("daily_spending_limit_sat=100000")

@@ -10,7 +10,6 @@ import time
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
-from onchain_harness import RestartableCluster
 from peer import NODE, PEER, build_addition
 
 AMOUNT_MSAT = 9_000_000
@@ -18,7 +17,6 @@ AMOUNT_MSAT = 9_000_000
 
 def check_write_off():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         gateway = cluster.start_gateway()
         incoming, outgoing = GatewayChannel(cluster, PEER), GatewayChannel(cluster, NODE)

@@ -9,14 +9,12 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
 from node_harness import poll_until
-from onchain_harness import RestartableCluster
 
 REPORT_TIMEOUT_S = 30
 
 
 def check_view():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         cluster.start_gateway()
         channel = GatewayChannel(cluster, push_msat=400_000_000)

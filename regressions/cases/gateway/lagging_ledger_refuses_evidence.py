@@ -7,7 +7,6 @@ from checks import wait_until
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
-from onchain_harness import RestartableCluster
 from peer import NODE, PEER, build_addition
 
 AMOUNT_MSAT = 20_000_000
@@ -15,7 +14,6 @@ AMOUNT_MSAT = 20_000_000
 
 def check_evidence():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         reader = EventReader(cluster.start_gateway())
         incoming, outgoing = GatewayChannel(cluster), GatewayChannel(cluster, NODE)

@@ -8,7 +8,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
 from node_harness import poll_until
-from onchain_harness import RestartableCluster
 from peer import NODE, PEER, build_addition
 
 AMOUNT_MSAT = 20_000_000
@@ -16,7 +15,6 @@ AMOUNT_MSAT = 20_000_000
 
 def check_fail_back():
     with run_gateway_cluster() as cluster:
-        cluster.set_ledger_url = lambda name, url: RestartableCluster.set_ledger_url(cluster, name, url)
         ledger = FaultyLedger(cluster, "node")
         cluster.start_gateway()
         incoming, outgoing = GatewayChannel(cluster, PEER), GatewayChannel(cluster, NODE)

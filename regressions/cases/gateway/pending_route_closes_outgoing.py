@@ -32,7 +32,7 @@ def check_channel(cluster, is_control):
     route_bytes = struct.pack("<QI", AMOUNT_MSAT, expiry)
     wait_until(lambda: route_bytes in read_files(cluster.directory / "witness1/data"), "the route on witness1")
     time.sleep(0.5)
-    cluster.stop_last_process(signal.SIGKILL)
+    cluster.gateway.kill_process()
     call.cancel()
     for name in ["witness1", *OTHER_VOTERS]:
         cluster.kill_participant(name)

@@ -4,8 +4,10 @@ The step must be withdrawn, and the channel must take the next update.
 With --control no voter restarts.
 """
 
+from checks import require_true
+from deployment import retry_until
 from overtaken_step_harness import FEERATE_PER_KW, run_fixture
-from proxied_deployment import require_value, run_test, wait_until
+from proxied_deployment import run_test
 
 
 def check_step_is_withdrawn(is_control):
@@ -18,8 +20,8 @@ def check_step_is_withdrawn(is_control):
         for name in [] if is_control else cluster.voters[1:]:
             cluster.stop_process(name)
             cluster.start_participant(name)
-            require_value(
-                wait_until(lambda name=name: len(cluster.search_log(name, "caught up; voting")) == 2), f"{name} votes"
+            require_true(
+                retry_until(lambda name=name: len(cluster.search_log(name, "caught up; voting")) == 2), f"{name} votes"
             )
         fixture.set_links("open")
         codes = [fixture.wait_for_final_status(feerate_per_kw) for feerate_per_kw in (FEERATE_PER_KW, 2_000)]

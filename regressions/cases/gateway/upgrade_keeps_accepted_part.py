@@ -7,13 +7,12 @@ With --upgrade the cluster starts under LNQUORUM_OLD_BIN, a release without fee 
 import os
 import sys
 
+from deployment import BINARY_DIRECTORY, VOTERS
 from gateway_channel import GatewayChannel
 from node_harness import poll_until
 from onchain_harness import WATCHTOWER_NAMES, run_check
 from peer import NODE, PEER, build_addition, build_fulfillment
 
-BINARY = os.path.join(os.environ["LNQUORUM_BIN"], "lnquorum")
-VOTER_NAMES = [f"device{index}" for index in range(5)] + ["witness0", "witness1"]
 # The smallest default output that suffices for half of the part.
 BUDGET_SAT = 256_000
 
@@ -25,10 +24,10 @@ def check_budget(cluster, is_control):
     channel.call_slot("RequestAllowance", htlc_id=0)
     if not is_control:
         cluster.stop_last_process()
-        for name in [*WATCHTOWER_NAMES, *VOTER_NAMES]:
+        for name in [*WATCHTOWER_NAMES, *VOTERS]:
             cluster.kill_participant(name)
-        cluster.binary = BINARY
-        for name in [*VOTER_NAMES, *WATCHTOWER_NAMES]:
+        cluster.binary_directory = BINARY_DIRECTORY
+        for name in [*VOTERS, *WATCHTOWER_NAMES]:
             cluster.start_participant(name)
         cluster.start_gateway()
 

@@ -11,7 +11,7 @@ def check_channel_updates(is_control):
     with run_fixture() as fixture:
         fixture.obtain_refusal(is_in_flight=not is_control)
         fixture.cluster.stop_process("witness1")
-        fixture.restart_gateway()
+        fixture.cluster.restart_gateway()
         code, text = fixture.wait_for_final_status(2_000)
         return code == "OK", f"expected: OK for feerate_per_kw 2000; got: {code} {text}"
 

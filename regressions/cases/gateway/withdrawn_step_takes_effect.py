@@ -12,7 +12,7 @@ def check_refusal_is_final(is_control):
         fixture.obtain_refusal(is_in_flight=not is_control)
         numbers = [fixture.channel.call_slot("GetChannel").next_counterparty_commitment_number]
         fixture.amend_max_feerate(25_000)
-        fixture.restart_gateway()
+        fixture.cluster.restart_gateway()
         numbers.append(fixture.channel.call_slot("GetChannel").next_counterparty_commitment_number)
         return numbers == [1, 1], f"expected: next_counterparty_commitment_number [1, 1]; got: {numbers}"
 

@@ -14,15 +14,9 @@ import time
 from unittest.mock import patch
 
 import gateway_channel
+from case_result import IS_CONTROL, run_check
 from peer import NODE, PEER, Peer, build_addition, build_fulfillment
-from policy_harness import (
-    IS_CONTROL,
-    build_route_change,
-    capture_refusal,
-    get_balance_sat,
-    run_check,
-    run_gateway_cluster,
-)
+from policy_harness import build_route_change, capture_refusal, get_balance_sat, run_gateway_cluster
 from taproot import decode_scalar
 
 FUNDING_SAT, RETURNED_SAT, FEE_TOLERANCE_SAT, MIRRORED_NUMBER = 1_000_000, 480_000, 50_000, 3

@@ -10,8 +10,9 @@ In the control, the peer uses its own basepoints and points.
 from unittest.mock import patch
 
 import gateway_channel
+from case_result import IS_CONTROL, run_check
 from peer import KEY_NAMES, NODE, PEER, Peer
-from policy_harness import IS_CONTROL, capture_refusal, run_check, run_gateway_cluster
+from policy_harness import capture_refusal, run_gateway_cluster
 
 FUNDING_SAT = 1_000_000
 

@@ -7,7 +7,8 @@ The record is in the file, so the restarted node can close the channel. The cont
 import subprocess
 import sys
 
-from deployment import Peers, run_check, wait_until
+from deployment import retry_until, run_check
+from sim_peers import Peers
 
 # While the file `fault` exists, syncs of the step log fail.
 LIBRARY_SOURCE = r"""
@@ -32,7 +33,7 @@ int fdatasync(int descriptor) { return fsync(descriptor); }
 
 
 def check_close(cluster, is_control):
-    library_path = f"{cluster.root}/failing_sync.so"
+    library_path = f"{cluster.directory}/failing_sync.so"
     command = ["cc", "-shared", "-fPIC", "-o", library_path, "-x", "c", "-"]
     subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
     cluster.environment["LD_PRELOAD"] = library_path
@@ -40,19 +41,19 @@ def check_close(cluster, is_control):
     (channel,) = Peers(cluster, 1).open_channels([(0, 4_000_000, 2_000_000)])
 
     if not is_control:
-        cluster.write_file("fault", "")
+        (cluster.directory / "fault").write_text("")
     options = "" if "--mutual" in sys.argv else "--force"
-    status = cluster.run_command(f"channel close --dir node {channel.hex()} {options}").status
+    status = cluster.run_logged(f"channel close --dir node {channel.hex()} {options}").status
     if is_control:
         return status == 0, "exit status 0", f"exit status {status}"
-    has_exited = bool(wait_until(lambda: cluster.processes["node"].poll() is not None))
+    has_exited = bool(retry_until(lambda: cluster.processes["node"].poll() is not None))
     is_correct, got = has_exited and status == 3, f"has_exited={has_exited}, exit status {status}"
     if has_exited and status == 1:
         # A deferred write can stop the node before the command connects.
         cluster.environment.pop("LD_PRELOAD")
         cluster.start_participants(["node"])
         assert cluster.wait_until_healthy(), "the node did not restart"
-        is_correct = not wait_until(lambda: cluster.list_channels()[0]["phase"] != "ready", 10, 0.5)
+        is_correct = not retry_until(lambda: cluster.list_channels()[0]["phase"] != "ready", 10, 0.5)
         got += f", is_open={is_correct}"
     return is_correct, "an exit of the node, and exit status 3, or 1 with an open channel", got
 

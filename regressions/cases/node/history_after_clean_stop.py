@@ -24,7 +24,7 @@ def check_moved_history(cluster, is_control):
     channel.commit_updates()
     channel.receive_update(UPDATE_FULFILL)
     time.sleep(3 if is_control else 0)
-    process = cluster.processes[-1]
+    process = cluster.get_last_process()
     cluster.stop_last_process()
     require_true(process.returncode == 0, f"the node's exit status is {process.returncode}")
     old_directory = (cluster.node_directory / "data").rename(cluster.directory / "old_data")

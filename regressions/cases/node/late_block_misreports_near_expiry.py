@@ -17,7 +17,7 @@ AMOUNT_MSAT, EXPIRY_BLOCKS, MINED_BLOCK_COUNT = 10_000_000, 22, 3
 
 
 def check_failure(cluster, is_control):
-    (channel,), process = send_first_parts(cluster, [AMOUNT_MSAT], EXPIRY_BLOCKS), cluster.processes[-1]
+    (channel,), process = send_first_parts(cluster, [AMOUNT_MSAT], EXPIRY_BLOCKS), cluster.get_last_process()
     if is_control:
         cluster.mine_and_wait(MINED_BLOCK_COUNT)
         channel.send_revocation()

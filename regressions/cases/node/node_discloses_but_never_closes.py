@@ -4,7 +4,6 @@ Only devices 0 to 2 get the preimage. Both peers are offline, and the watchtower
 --control: no device crashes.
 """
 
-from cluster import Cluster
 from multi_part_harness import restore_links
 from node_actions import fund_wallet, get_funding_spend
 from node_harness import poll_until, run_scenario
@@ -12,11 +11,6 @@ from processes import kill_and_wait
 from receipt_harness import interrupt_release, kill_watchtowers
 
 EXPIRY_BLOCKS = 24
-start_process = Cluster.start_process
-
-
-def start_process_without_witnesses(cluster, *arguments):
-    return start_process(cluster, *arguments, *(("--witnesses", 0) if arguments[0] == "cluster" else ()))
 
 
 def check_invoice(cluster, is_control):
@@ -34,5 +28,4 @@ def check_invoice(cluster, is_control):
     return "expected a close 17 blocks before the expiry of the 490,000 sat part, got none by its expiry"
 
 
-Cluster.start_process = start_process_without_witnesses
-run_scenario(check_invoice)
+run_scenario(check_invoice, "--witnesses", 0)

@@ -19,8 +19,7 @@ LARGE_EXPIRY_BLOCKS, SMALL_EXPIRY_BLOCKS = 300, 200
 def check_invoice(cluster, is_control):
     def start_voters(names, ready_count):
         for name in names:
-            cluster.start_process("voter", "--dir", cluster.directory / name)
-            cluster.processes.insert(1, cluster.processes.pop())
+            cluster.start_participant(name)
 
         def count_ready():
             voters = cluster.get_status()["voters"]

@@ -5,7 +5,7 @@ Every voter has the preimage, so it has left.
 """
 
 from htlc_timeout import confirm_htlc_timeout
-from mark_harness import get_addition, interrupt_mark, is_claim_broadcast, omit_witnesses, start_watchtower
+from mark_harness import get_addition, interrupt_mark, is_claim_broadcast, start_watchtower
 from multi_part_harness import pause_processes
 from node_harness import broadcast_peer_commitment, poll_until, run_scenario
 from receipt_harness import mine_to_height
@@ -23,5 +23,4 @@ def check_invoice(cluster, is_control):
     return None if is_revealed else "expected a claim of the 10,000 sat part, got none"
 
 
-omit_witnesses()
-run_scenario(check_invoice)
+run_scenario(check_invoice, "--witnesses", 0)

@@ -38,7 +38,7 @@ def check_recovery(cluster, is_control):
         start_recovery(cluster)
     cluster.call_ledger("simmine", EXPIRY_BLOCKS)
     # The recovery would otherwise race with the peer for the large part.
-    with pause_processes([] if is_control else [cluster.processes[-1].pid]):
+    with pause_processes([] if is_control else [cluster.get_last_process().pid]):
         confirm_htlc_timeout(large)
     if is_control:
         start_recovery(cluster)

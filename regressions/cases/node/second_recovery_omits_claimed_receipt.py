@@ -79,7 +79,7 @@ def check_recovery(cluster, is_control):
     if is_closed and mine_until_claimed(cluster, large, NODE, preimage, 6):
         return None
     cluster.call_ledger("simmine", 4)
-    status = poll_until(lambda: cluster.processes[-1].poll() is not None, 5) and cluster.processes[-1].poll()
+    status = poll_until(lambda: cluster.get_last_process().poll() is not None, 5) and cluster.get_last_process().poll()
     last_line = (cluster.directory / "recover.log").read_text().strip().splitlines()[-1]
     return (
         "expected a claim of the 490,000 sat part, whose preimage is in our claim of the 10,000 sat part, "

@@ -9,7 +9,7 @@ at that part's expiry while the payer is offline. Device 4 is then paused while 
 import sys
 import time
 
-from mark_harness import get_addition, interrupt_mark, is_claim_broadcast, omit_witnesses, start_watchtower
+from mark_harness import get_addition, interrupt_mark, is_claim_broadcast, start_watchtower
 from multi_part_harness import pause_processes, settle_part
 from node_actions import get_funding_spend
 from node_harness import broadcast_peer_commitment, poll_until, run_scenario
@@ -37,5 +37,4 @@ def check_invoice(cluster, is_control):
     return None
 
 
-omit_witnesses()
-run_scenario(check_invoice)
+run_scenario(check_invoice, "--witnesses", 0)

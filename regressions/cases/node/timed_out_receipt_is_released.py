@@ -12,7 +12,6 @@ import time
 from contextlib import ExitStack
 
 from checks import require_true
-from cluster import Cluster
 from htlc_timeout import confirm_htlc_timeout
 from multi_part_harness import list_watchtower_pids, pause_processes, restore_links, settle_part
 from node_harness import pause_voters, poll_until, run_scenario
@@ -21,11 +20,6 @@ from receipt_harness import get_expiry, interrupt_release, mine_to_height, resum
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
 EXPIRY_BLOCKS = 24
 HAS_WITNESSES = "--no-witnesses" not in sys.argv
-start_process = Cluster.start_process
-
-
-def start_process_without_witnesses(cluster, *arguments):
-    return start_process(cluster, *arguments, *(("--witnesses", 0) if arguments[0] == "cluster" else ()))
 
 
 def list_voter_heights(cluster):
@@ -66,6 +60,4 @@ def check_invoice(cluster, is_control):
     return None if removal == expected else f"expected {expected} for the 10,000 sat part, got {removal}"
 
 
-if not HAS_WITNESSES:
-    Cluster.start_process = start_process_without_witnesses
-run_scenario(check_invoice)
+run_scenario(check_invoice, "--witnesses", 2 if HAS_WITNESSES else 0)

@@ -8,7 +8,6 @@ claims the small part. They return, and later device0 crashes and the watchtower
 import signal
 
 from checks import require_true
-from cluster import Cluster
 from multi_part_harness import list_watchtower_pids
 from node_actions import get_funding_spend
 from node_harness import poll_until, run_scenario
@@ -18,11 +17,6 @@ from processes import kill_and_wait
 from receipt_harness import interrupt_release, resume_watchtowers
 
 SMALL_EXPIRY_BLOCKS, LARGE_EXPIRY_BLOCKS = 24, 200
-start_process = Cluster.start_process
-
-
-def start_process_without_witnesses(cluster, *arguments):
-    return start_process(cluster, *arguments, *(("--witnesses", 0) if arguments[0] == "cluster" else ()))
 
 
 def disconnect_peers(*channels):
@@ -68,5 +62,4 @@ def check_invoice(cluster, is_control):
     )
 
 
-Cluster.start_process = start_process_without_witnesses
-run_scenario(check_invoice)
+run_scenario(check_invoice, "--witnesses", 0)

@@ -27,7 +27,7 @@ def check_invoice(cluster, is_control):
     restore_links(proxies)
     with pause_voters(cluster, 2):
         cluster.spawn_node()
-        node_process = cluster.processes[-1]
+        node_process = cluster.get_last_process()
         require_true(settle_part(large, 60) == "fail", "the large part has not failed")
     kill_and_wait(cluster.voter_pids[2])
     if not is_control:

@@ -6,7 +6,7 @@ The proxy changes only `estimatesmartfee`, which is lower for a later target, as
 import subprocess
 import time
 
-from onchain_harness import open_channels, run_check
+from onchain_harness import open_channels, route_through_proxy, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward
 
@@ -23,7 +23,7 @@ def handle_call(call, forward_call):
 
 def check_close(cluster, is_control):
     if not is_control:
-        cluster.route_through_proxy(handle_call)
+        route_through_proxy(cluster, handle_call)
     cluster.start_node()
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from node_actions import get_funding_spend
-from onchain_harness import NODE, PEER, mine_until_expiry, open_channels, run_check
+from onchain_harness import NODE, PEER, mine_until_expiry, open_channels, route_through_proxy, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 
@@ -23,7 +23,7 @@ def handle_call(call, forward_call):
 
 
 def check_forward(cluster, is_control):
-    cluster.route_through_proxy(handle_call)
+    route_through_proxy(cluster, handle_call)
     cluster.start_node()
     push_amounts_msat = [0, 900_000_000, 0] + [400_000_000] * RESERVE_OUTPUT_COUNT
     incoming, outgoing, other_incoming, *other_channels = open_channels(cluster, push_amounts_msat)

@@ -8,7 +8,8 @@ With --control the gap is copied before the power loss.
 import signal
 import time
 
-from deployment import VOTERS, Peers, run_check, wait_until
+from deployment import VOTERS, retry_until, run_check
+from sim_peers import Peers
 
 SAVE_COMMITMENT, SAVED_CHOICE = bytes([6, 3]), 4
 
@@ -20,7 +21,7 @@ def wait_until_idle(peers, channel, htlc_count):
         snapshot = peers.get_snapshot(channel)
         return snapshot["is_idle"] and snapshot["htlc_count"] == htlc_count
 
-    assert wait_until(is_idle, 30, 0.01)
+    assert retry_until(is_idle, 30, 0.01)
 
 
 def check_penalty(cluster, is_control):
@@ -30,13 +31,13 @@ def check_penalty(cluster, is_control):
     assert peers.run_forward(incoming, outgoing, 20_000) == "fulfilled"
     cluster.stop_processes(["watchtower", "device0", "device1"], signal.SIGKILL)
     time.sleep(1)
-    payment_id = peers.hold_forward(incoming, outgoing, 300_000)
+    payment_id = peers.hold_forward(incoming, outgoing, 300_000, cluster.get_height() + 100)
     for _ in range(3):
         assert peers.run_forward(incoming, outgoing, 5_000) == "fulfilled"
     wait_until_idle(peers, incoming, 1)
     peers.send_action(incoming, SAVE_COMMITMENT)
     cluster.start_participants(["device0", "device1"])
-    assert wait_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 20, 0.01)
+    assert retry_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 20, 0.01)
     time.sleep(4 if is_control else 0.15)
     cluster.stop_processes(["device2"], signal.SIGKILL)
     peers.resolve_htlc(outgoing, payment_id)
@@ -46,27 +47,26 @@ def check_penalty(cluster, is_control):
 
     cluster.start_participants(VOTERS[:3])
     peers.broadcast_commitment(incoming, SAVED_CHOICE)
-    assert wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"])
-    cluster.mine_blocks(1)
+    assert retry_until(lambda: cluster.call_ledger("getmempoolinfo")["size"])
+    cluster.generate_blocks(1)
     cluster.freeze_devices([0, 1, 2])
-    cluster.run_command("status --dir operator")
-    initial_sat = cluster.get_balance(cluster.wallet)
-    cluster.start_process("wait", "recover wait --slot-count 0 --dir rescue")
+    cluster.run_logged("status --dir operator")
+    initial_sat = cluster.get_balance(cluster.wallet_address)
+    cluster.spawn_process("wait", "recover wait --slot-count 0 --dir rescue")
 
     def is_punished():
         if cluster.call_ledger("getmempoolinfo")["size"]:
-            cluster.mine_blocks(1)
-        return cluster.get_balance(cluster.wallet) - initial_sat > 990_000
+            cluster.generate_blocks(1)
+        return cluster.get_balance(cluster.wallet_address) - initial_sat > 990_000
 
     def count_missing_secrets():
         return sum(voter["history"]["missing_count"] for voter in cluster.get_status("operator")["voters"][:3])
 
-    wait_until(is_punished, 60)
-    is_copied = bool(wait_until(lambda: count_missing_secrets() == 0))
-    cluster.print_log("wait", 6)
-    cluster.run_command("status --dir operator")
-    print("the peer's transactions:", peers.notes)
-    claimed_sat = cluster.get_balance(cluster.wallet) - initial_sat
+    retry_until(is_punished, 60)
+    is_copied = bool(retry_until(lambda: count_missing_secrets() == 0))
+    cluster.run_logged("status --dir operator")
+    print("the peer's transactions:", peers.transactions, peers.errors)
+    claimed_sat = cluster.get_balance(cluster.wallet_address) - initial_sat
     expected = "penalties of about 1000000 sat, and no gap left"
     return claimed_sat > 990_000 and is_copied, expected, f"{claimed_sat} sat, gaps copied {is_copied}"
 

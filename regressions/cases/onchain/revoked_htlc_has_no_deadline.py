@@ -4,7 +4,7 @@ Blocks take 20 sat/vB. The proxy changes only `estimatesmartfee`, which is 5 sat
 confirms a revoked commitment with the forward, or with `--control` its latest one.
 """
 
-from onchain_harness import open_channels, run_check
+from onchain_harness import open_channels, route_through_proxy, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import get_removal, process_messages, process_until_idle, request_forward
 
@@ -17,7 +17,7 @@ def handle_call(call, forward_call):
 
 
 def check_fail_back(cluster, is_control):
-    cluster.route_through_proxy(handle_call)
+    route_through_proxy(cluster, handle_call)
     cluster.start_node()
     incoming, outgoing = open_channels(cluster, [0, 400_000_000])
     incoming_expiry = request_forward(incoming, outgoing, 200_000_000, cluster.get_height() + 25)

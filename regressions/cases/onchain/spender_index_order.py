@@ -4,7 +4,7 @@ index."""
 import json
 
 from checks import CheckError
-from onchain_harness import run_check, start_funding
+from onchain_harness import route_through_proxy, run_check, start_funding
 
 
 def check_second_funding(cluster, is_control):
@@ -17,7 +17,7 @@ def check_second_funding(cluster, is_control):
         return reply
 
     cluster.call_ledger("simsetbehavior", {"spender_index": "Synced"})
-    cluster.route_through_proxy(handle_call)
+    route_through_proxy(cluster, handle_call)
     cluster.start_node()
     for amount_sat in (2_000_000, 5_000_000):
         cluster.fund_script(cluster.get_account_script(), amount_sat)

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from node_actions import get_funding_spend
-from onchain_harness import NODE, PEER, WATCHTOWER_NAMES, open_channels, run_check
+from onchain_harness import NODE, PEER, WATCHTOWER_NAMES, open_channels, route_through_proxy, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 
@@ -35,7 +35,7 @@ def replace_reserve(cluster):
 
 
 def check_forward(cluster, is_control):
-    cluster.route_through_proxy(handle_call)
+    route_through_proxy(cluster, handle_call)
     if is_control:
         cluster.kill_participant(WATCHTOWER_NAMES[1])
     cluster.start_node()

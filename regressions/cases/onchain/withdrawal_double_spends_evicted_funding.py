@@ -6,7 +6,7 @@
 from contextlib import suppress
 
 from checks import CheckError, wait_until
-from onchain_harness import mine_until_confirmed, run_check, start_funding
+from onchain_harness import mine_until_confirmed, route_through_proxy, run_check, start_funding
 
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
@@ -20,7 +20,7 @@ def check_funding(cluster, is_control):
             queried_txids.add(call["params"][0])
         return reply
 
-    cluster.route_through_proxy(handle_call)
+    route_through_proxy(cluster, handle_call)
     cluster.start_node()
     for amount_sat in (500_000, 3_000_000):
         cluster.fund_script(cluster.get_account_script(), amount_sat)

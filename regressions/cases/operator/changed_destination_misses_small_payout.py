@@ -7,8 +7,8 @@ With --control the estimate stays.
 
 import time
 
-from operator_harness import mine_until_exit
-from rotation_harness import DESTINATION, run_scenario, wait_until
+from deployment import DESTINATION, retry_until
+from rotation_harness import run_scenario
 from sweep_harness import DEVICE_INDEXES, set_feerates, start_sweep
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
@@ -20,12 +20,12 @@ def check_payout(cluster, is_control):
     set_feerates(cluster, 100 if is_control else 105, 100)
     # A plan must expire later than the one that it replaces.
     time.sleep(1.1)
-    cluster.check_command(f"recover plan --dir rescue --destination {NEW_DESTINATION} --yes --output new.proposal")
+    cluster.run_command(f"recover plan --dir rescue --destination {NEW_DESTINATION} --yes --output new.proposal")
     for index in DEVICE_INDEXES:
-        cluster.check_command(f"approval approve --dir device{index} --yes new.proposal")
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan new.proposal --slot-count 100")
-    wait_until(lambda: txid not in cluster.call_ledger("getrawmempool"), 60)
-    status = mine_until_exit(cluster, "sweep", 300)
+        cluster.run_command(f"approval approve --dir device{index} --yes new.proposal")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan new.proposal --slot-count 100")
+    retry_until(lambda: txid not in cluster.call_ledger("getrawmempool"), 60)
+    status = cluster.mine_until_exit("sweep", 300)
     old_sat, new_sat = map(cluster.get_balance, (DESTINATION, NEW_DESTINATION))
     return (
         (status, old_sat) == (0, 0) and new_sat >= 613_000,

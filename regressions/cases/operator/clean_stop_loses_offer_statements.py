@@ -9,7 +9,9 @@ import signal
 import sys
 import time
 
-from deployment import VOTERS, Peers, log, run_check, wait_until
+from case_result import print_log
+from deployment import BINARY_DIRECTORY, VOTERS, retry_until, run_check
+from sim_peers import Peers
 
 IS_UPGRADE = "--upgrade" in sys.argv
 CHANNEL_COUNT, MAX_PENDING_COUNT, MAX_RESTART_COUNT = 60, 100, 1 if IS_UPGRADE else 8
@@ -28,33 +30,32 @@ def check_restarts(cluster, is_control):
 
     for restart_count in range(1, MAX_RESTART_COUNT + 1):
         cluster.call_ledger("simsetbehavior", HIGH_ESTIMATE if IS_UPGRADE else {})
-        cluster.mine_blocks(1, 1)
+        cluster.generate_blocks(1, 1, 1)
         height, deadline = cluster.get_height(), time.time() + 2
         while time.time() < deadline:
             if count_pending() < MAX_PENDING_COUNT:
-                peers.send_forward(*random.sample(channels, 2), AMOUNT_SAT, height=height, expiry_blocks=EXPIRY_BLOCKS)
+                peers.send_forward(*random.sample(channels, 2), AMOUNT_SAT, expiry_height=height + EXPIRY_BLOCKS)
             time.sleep(0.002)
         if is_control:
-            cluster.signal_processes(["peers"], signal.SIGSTOP)
+            peers.process.send_signal(signal.SIGSTOP)
             time.sleep(0.8)
         groups = [["node"], cluster.watchtowers, VOTERS] if IS_UPGRADE else [["node"]]
         node = cluster.processes["node"]
         for names in groups:
             cluster.stop_processes(names)
         assert node.returncode == 0
-        cluster.signal_processes(["peers"], signal.SIGCONT)
+        peers.process.send_signal(signal.SIGCONT)
         cluster.call_ledger("simsetbehavior", HIGH_ESTIMATE)
-        cluster.mine_blocks(1, 1)
-        cluster.binaries = cluster.new_binaries
+        cluster.generate_blocks(1, 1, 1)
+        cluster.binary_directory = BINARY_DIRECTORY
         cluster.start_participants(VOTERS + ["node"] + cluster.watchtowers if IS_UPGRADE else ["node"])
-        wait_until(lambda: count_pending() == 0, STALL_TIMEOUT_S)
-        log(f"restart {restart_count}: {count_pending()} of {peers.payment_count} forwards are pending")
+        retry_until(lambda: count_pending() == 0, STALL_TIMEOUT_S)
+        print_log(f"restart {restart_count}: {count_pending()} of {peers.payment_count} forwards are pending")
         if count_pending():
             break
 
     pending_count = count_pending()
-    cluster.print_log("node", 1, "cannot advance")
-    cluster.mine_blocks(EXPIRY_BLOCKS + 8, 0.1)
+    cluster.generate_blocks(EXPIRY_BLOCKS + 8, 1, 0.1)
     time.sleep(3)
     reasons = [row["close_reason"] for row in cluster.list_channels() if row["phase"] != "ready"]
     return (

@@ -7,7 +7,9 @@
 import subprocess
 import time
 
-from rotation_harness import DESTINATION, require_true, run_scenario
+from checks import require_true
+from deployment import DESTINATION
+from rotation_harness import run_scenario
 
 OFFSET_S = 20
 SOURCE = f"""#define _GNU_SOURCE
@@ -22,24 +24,26 @@ int clock_gettime(clockid_t id, struct timespec *time) {{
 
 
 def check_withdrawal(cluster, is_control):
-    library = cluster.root / "clock.so"
+    library = cluster.directory / "clock.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SOURCE, text=True, check=True)
     cluster.set_up()
     cluster.start_all()
     time.sleep(3)
     command = "wallet withdraw --dir node --approval "
-    command += cluster.approve_act(f"withdrawal --address {DESTINATION} --amount-sat 700000")
-    txid = cluster.check_command(command).strip()
+    command += str(cluster.approve_act(f"withdrawal --address {DESTINATION} --amount-sat 700000"))
+    txid = cluster.run_command(command).strip()
     transaction = cluster.call_ledger("getrawtransaction", txid)
     error = {"code": -26, "message": "mempool min fee not met"}
     cluster.call_ledger("simsetbehavior", {"errors": {"submitpackage": error, "sendrawtransaction": error}})
     cluster.call_ledger("simevict", txid)
     for name in cluster.voters[:5]:
         cluster.stop_process(name)
-        cluster.start_process(name, f"voter --dir {name}", () if is_control else ("env", f"LD_PRELOAD={library}"))
+        cluster.spawn_process(
+            name, f"voter --dir {name}", prefix=() if is_control else ("env", f"LD_PRELOAD={library}")
+        )
     time.sleep(OFFSET_S + 2)
     require_true(cluster.wait_until_ready(), "the cluster did not restart")
-    status, _, output = cluster.run_command(command)
+    status, _, output = cluster.try_command(command)
     cluster.call_ledger("simminetransactions", [transaction])
     got = f"exit status {status}, and {cluster.get_balance(DESTINATION)} sat paid: {output.strip()}"
     return status == 3, "exit status 3", got

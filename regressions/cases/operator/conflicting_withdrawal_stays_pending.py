@@ -11,7 +11,7 @@ OTHER_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qz
 
 def check_withdrawal(cluster, is_control):
     def run_withdrawal(path):
-        return cluster.run_command(f"wallet withdraw --dir node --approval {path}")
+        return cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
 
     cluster.start_funded(wallet_outputs=(100_000,) * 257)
     path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
@@ -26,7 +26,7 @@ def check_withdrawal(cluster, is_control):
     # Its transfer spends the input.
     assert "once it confirms" in run_withdrawal(other_path).stderr
     assert run_withdrawal(path).status == 3
-    cluster.mine_blocks(200)
+    cluster.generate_blocks(200)
     statuses = [run_withdrawal(path).status, run_withdrawal(cluster.approve_act(f"renewal {path}")).status]
     return (
         3 not in statuses,

@@ -3,6 +3,7 @@
 With --control no fee is set.
 """
 
+import os
 import subprocess
 
 from deployment import run_check
@@ -13,11 +14,11 @@ COMMANDS = "open 0 1000000\nopen 1 1000000 500000\nforward 0 1 20000000\n"
 def check_forward(cluster, is_control):
     cluster.start_funded()
     if not is_control:
-        cluster.require_success("fees set --dir node --base-msat 1000 --proportional-ppm 250")
+        cluster.run_command("fees set --dir node --base-msat 1000 --proportional-ppm 250")
     process = subprocess.run(
-        [f"{cluster.binaries}/lnquorum", "sim-console", "--dir", "node"],
-        cwd=cluster.root,
-        env=cluster.environment,
+        [cluster.binary, "sim-console", "--dir", "node"],
+        cwd=cluster.directory,
+        env=os.environ | cluster.environment,
         input=COMMANDS,
         capture_output=True,
         text=True,

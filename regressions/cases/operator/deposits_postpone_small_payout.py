@@ -3,8 +3,11 @@
 The wallet also has 20 outputs of 14,000 sat. With --control there is no deposit.
 """
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, Peers, decode_address, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, decode_address, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 from sweep_harness import DEVICE_INDEXES, set_feerates
 
 
@@ -17,21 +20,21 @@ def check_payout(cluster, is_control):
         cluster.stop_process(name)
     cluster.fund_address(cluster.wallet_address, 14_000, 20)
     set_feerates(cluster, 10)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal --drain-early")
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool is empty")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal --drain-early")
+    require_true(retry_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool is empty")
     deposit = {"value": 1_000_000, "script_pubkey": decode_address(cluster.wallet_address)}
     wallet_sat = None
     for _ in range(100):
         if not is_control:
             cluster.call_ledger("simfund", [deposit])
-        cluster.mine_blocks(1, 1, 0.2)
+        cluster.generate_blocks(1, 1, 0.2)
         if (wallet_sat := cluster.get_balance(cluster.wallet_address)) % deposit["value"] == 0:
             break
     else:
         return False, "only deposits in the wallet after 100 blocks", f"{wallet_sat=}"
-    status = mine_until_exit(cluster, "sweep", 2000, 0.02)
+    status = cluster.mine_until_exit("sweep", 2000, 0.02)
     is_closed, wallet_sat = peers.is_funding_spent(channel), cluster.get_balance(cluster.wallet_address)
     return (
         (status, is_closed, wallet_sat) == (0, True, 0),

@@ -10,19 +10,11 @@ import shutil
 import signal
 import time
 
-from operator_harness import (
-    approve_plan,
-    freeze_devices,
-    restart_cluster,
-    run_logged,
-)
-from rotation_harness import (
-    DESTINATION,
-    Peers,
-    require_true,
-    run_scenario,
-    wait_until,
-)
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan, restart_cluster
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 DEVICE_INDEXES = (0, 1, 2)
 DEVICES = [f"device{index}" for index in DEVICE_INDEXES]
@@ -37,7 +29,9 @@ def check_audit(cluster, is_control):
     time.sleep(1)
 
     def copy_disks():
-        return [shutil.copytree(cluster.root / name / "data", cluster.root / f"{name}.old") for name in DEVICES]
+        return [
+            shutil.copytree(cluster.directory / name / "data", cluster.directory / f"{name}.old") for name in DEVICES
+        ]
 
     restart_cluster(cluster, while_stopped=copy_disks)
     for _ in range(3):
@@ -47,27 +41,27 @@ def check_audit(cluster, is_control):
         cluster.stop_process(name, signal.SIGTERM)
     for name in DEVICES:
         if not is_control:
-            shutil.rmtree(cluster.root / name / "data")
-            (cluster.root / f"{name}.old").rename(cluster.root / name / "data")
-        cluster.start_voter(name)
-    freeze_devices(cluster, DEVICE_INDEXES)
+            shutil.rmtree(cluster.directory / name / "data")
+            (cluster.directory / f"{name}.old").rename(cluster.directory / name / "data")
+        cluster.start_participant(name)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
 
     def is_closed():
-        return cluster.mine_blocks(1) or all(map(peers.is_funding_spent, channels))
+        return cluster.generate_blocks(1) or all(map(peers.is_funding_spent, channels))
 
-    require_true(wait_until(is_closed, 30, 1), "the recovery closed no channel")
+    require_true(retry_until(is_closed, 30, 1), "the recovery closed no channel")
     cluster.stop_process("sweep")
-    cluster.check_command(
+    cluster.run_command(
         f"recover plan --dir rescue --destination {DESTINATION} --yes --output second.proposal --source device3"
     )
 
     # The combined audit reads only these three devices, which shows that their own records hold the evidence.
-    combined_status = run_logged(cluster, "audit " + " ".join(f"--dir {name}" for name in DEVICES))[0]
+    combined_status = cluster.run_logged("audit " + " ".join(f"--dir {name}" for name in DEVICES))[0]
     require_true(combined_status == (0 if is_control else 1), f"the combined audit exited with {combined_status}")
-    results = [cluster.run_command(f"audit --dir {name} --json") for name in DEVICES]
-    run_logged(cluster, "audit --dir device0")
+    results = [cluster.try_command(f"audit --dir {name} --json") for name in DEVICES]
+    cluster.run_logged("audit --dir device0")
     statuses = [status for status, _, _ in results]
     share_counts = [json.loads(output)["signature_share_count"] for _, output, _ in results]
     return (

@@ -7,8 +7,11 @@ With --control the sweep runs without the option.
 
 import time
 
-from operator_harness import approve_plan, freeze_devices
-from rotation_harness import Peers, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 from sweep_harness import DEVICE_INDEXES, set_feerates
 
 BROADCAST_LATEST, CLAIM_HTLCS = b"\x04\x00", b"\x05"
@@ -19,30 +22,30 @@ def check_claim(cluster, is_control):
     cluster.start_all()
     peers = Peers(cluster, 2)
     request_id = peers.request_channel(0, push_sat=0)
-    incoming = require_true(wait_until(lambda: peers.funded.get(request_id)), "no incoming channel")
+    incoming = require_true(retry_until(lambda: peers.funded.get(request_id)), "no incoming channel")
     [outgoing] = peers.open_channels([1])
-    require_true(wait_until(lambda: incoming in peers.usable), "the incoming channel is unusable")
+    require_true(retry_until(lambda: incoming in peers.usable), "the incoming channel is unusable")
     peers.hold_forward(incoming, outgoing, 200_000)
     time.sleep(1)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     peers.send_action(outgoing, BROADCAST_LATEST)
     funding_output = "{}:{}".format(*peers.outpoints[outgoing])
-    require_true(wait_until(lambda: cluster.call_ledger("simgetspend", funding_output)), "no outgoing commitment")
-    cluster.mine_blocks(7)
+    require_true(retry_until(lambda: cluster.call_ledger("simgetspend", funding_output)), "no outgoing commitment")
+    cluster.generate_blocks(7)
     require_true(peers.is_funding_spent(outgoing), "the outgoing channel is open")
     approve_plan(cluster, DEVICE_INDEXES)
     set_feerates(cluster, 10)
 
     option = "" if is_control else " --drain-early"
-    cluster.start_process("sweep", f"recover sweep --dir rescue --plan plan.proposal --slot-count 100{option}")
-    require_true(wait_until(lambda: "channels:" in cluster.read_log("sweep"), 60), "the sweep did not start")
-    cluster.mine_blocks(12, 1, 0.7)
+    cluster.spawn_process("sweep", f"recover sweep --dir rescue --plan plan.proposal --slot-count 100{option}")
+    require_true(retry_until(lambda: "channels:" in cluster.read_log("sweep"), 60), "the sweep did not start")
+    cluster.generate_blocks(12, 1, 0.7)
     transaction_count = len(peers.transactions)
     peers.send_action(outgoing, CLAIM_HTLCS)
-    require_true(wait_until(lambda: len(peers.transactions) > transaction_count), f"no claim: {peers.errors}")
-    cluster.mine_blocks(20, 1, 0.7)
+    require_true(retry_until(lambda: len(peers.transactions) > transaction_count), f"no claim: {peers.errors}")
+    cluster.generate_blocks(20, 1, 0.7)
     spend = cluster.call_ledger("simgetspend", "{}:{}".format(*peers.outpoints[incoming]))
     # Output 0 is the anchor, and output 1 the HTLC.
     is_claimed = bool(spend and cluster.call_ledger("simgetspend", f"{spend['txid']}:1"))

@@ -8,8 +8,9 @@ import hashlib
 import struct
 import time
 
+from checks import require_true
 from payout_harness import Payer
-from rotation_harness import require_true, run_scenario
+from rotation_harness import run_scenario
 
 
 def encode_paid_part(index):
@@ -22,7 +23,7 @@ def check_payment(cluster, is_control):
     require_true(payer.run_payment(1, 10_000)[0] == 0 and payer.run_payment(2, 700_000)[0] == 0, "a payment failed")
     cluster.stop_process("node")
     parts = map(encode_paid_part, range(8190 if is_control else 8191))
-    (cluster.root / "node/data/payments-v1").write_bytes(b"".join(parts))
+    (cluster.directory / "node/data/payments-v1").write_bytes(b"".join(parts))
     payer.switch_host("node")
     time.sleep(15)
     payer.switch_host("node2")

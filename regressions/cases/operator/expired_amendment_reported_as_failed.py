@@ -5,14 +5,9 @@ The repetition comes after the proposal's expiry. With --control it comes before
 
 import time
 
-from operator_harness import (
-    run_logged,
-)
-from rotation_harness import (
-    require_true,
-    run_scenario,
-    wait_until,
-)
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import run_scenario
 
 LIFETIME_S = 8
 STOPPED_VOTERS = ["device4", "witness0", "witness1"]
@@ -25,16 +20,16 @@ def check_submission(cluster, is_control):
         cluster.stop_process(name)
     file_name = cluster.approve_act(f"--expires-in-s {600 if is_control else LIFETIME_S} suspend")
     submit = f"approval submit --dir operator {file_name}"
-    require_true(run_logged(cluster, submit)[0] == 3, "the first submission is not pending")
+    require_true(cluster.run_logged(submit)[0] == 3, "the first submission is not pending")
     time.sleep(LIFETIME_S + 1)
-    status, _, error = run_logged(cluster, submit)
+    status, _, error = cluster.run_logged(submit)
     for name in STOPPED_VOTERS:
-        cluster.start_voter(name)
+        cluster.start_participant(name)
 
     def get_summary():
-        return cluster.check_command("status --dir node").splitlines()[0]
+        return cluster.run_command("status --dir node").splitlines()[0]
 
-    require_true(wait_until(lambda: "suspend" in get_summary().lower(), 30, 1), "the amendment did not take effect")
+    require_true(retry_until(lambda: "suspend" in get_summary().lower(), 30, 1), "the amendment did not take effect")
     return (
         status == 3,
         "exit status 3 while four voters have the amendment",

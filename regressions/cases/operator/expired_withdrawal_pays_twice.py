@@ -15,18 +15,18 @@ LIFETIME_S = 12
 def check_repeated_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(1_000_000, 1_000_000))
     act = f"withdrawal --address {DESTINATION} --amount-sat {AMOUNT_SAT}"
-    path = cluster.approve_act(act, expires_in_s=3600 if is_control else LIFETIME_S)
-    assert cluster.run_command(f"wallet withdraw --dir node --approval {path}").status == 0
+    path = cluster.approve_act(f"--expires-in-s {3600 if is_control else LIFETIME_S} {act}")
+    assert cluster.run_logged(f"wallet withdraw --dir node --approval {path}").status == 0
     # The feerate rises, so the transaction stays in the mempool.
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 10})
-    cluster.mine_blocks(2)
+    cluster.generate_blocks(2)
     assert cluster.get_balance(DESTINATION) == 0
     time.sleep(LIFETIME_S + 1)
-    result = cluster.run_command(f"wallet withdraw --dir node --approval {path}")
+    result = cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
     if result.status == 1:
-        cluster.run_command(f"wallet withdraw --dir node --approval {cluster.approve_act(act)}")
+        cluster.run_logged(f"wallet withdraw --dir node --approval {cluster.approve_act(act)}")
     cluster.call_ledger("simsetbehavior", {})
-    cluster.mine_blocks(3)
+    cluster.generate_blocks(3)
     paid_sat = cluster.get_balance(DESTINATION)
     return (
         result.status in (0, 3) and paid_sat == AMOUNT_SAT,

@@ -14,16 +14,19 @@ import struct
 import sys
 import time
 
-from operator_harness import list_channels, run_logged, select_old_release
-from payout_harness import derive_hash
-from rotation_harness import BINARY_DIRECTORY, FULFILL, Peers, print_log, require_true, run_scenario, wait_until
+from case_result import print_log
+from checks import require_true
+from deployment import BINARY_DIRECTORY, retry_until
+from operator_harness import list_channels, select_old_release
+from rotation_harness import run_scenario
+from sim_peers import FULFILL, Peers, derive_hash
 
 PAYMENT_COUNT, PEER_COUNT, REPEAT_COUNT, AMOUNT_MSAT = 8000, 12, 24, 500_000
 
 
 def send_payments(cluster, requests):
     """Sends `requests` to the control socket, with at most PEER_COUNT pending, and returns the results."""
-    directory, results, sent_count = cluster.root / cluster.node_name, [], 0
+    directory, results, sent_count = cluster.directory / cluster.node_name, [], 0
     port = int(re.search(r'control_listen = ".*:(\d+)', (directory / "config.toml").read_text())[1])
     with socket.create_connection(("127.0.0.1", port), 100) as connection, connection.makefile() as lines:
         connection.sendall((directory / "control.token").read_text().strip().encode() + b"\n")
@@ -39,16 +42,16 @@ def send_payments(cluster, requests):
 
 def check_old_payments(cluster, is_control):
     def start_standby():
-        cluster.start_node("node2")
+        cluster.start_participant("node2")
         require_true(cluster.wait_until_ready(), "node2 did not start")
         require_true(
-            wait_until(lambda: all(row["is_usable"] for row in list_channels(cluster).values()), 60),
+            retry_until(lambda: all(row["is_usable"] for row in list_channels(cluster).values()), 60),
             "unusable channels",
         )
 
     select_old_release(cluster, limits="daily_spending_limit_sat = 100000000\n")
-    cluster.check_command("setup backup --dir node --output node.backup")
-    cluster.check_command("setup restore --dir node2 --backup node.backup")
+    cluster.run_command("setup backup --dir node --output node.backup")
+    cluster.run_command("setup restore --dir node2 --backup node.backup")
     cluster.assign_node_ports("node2")
     cluster.start_all()
     peers = Peers(cluster, PEER_COUNT)
@@ -71,12 +74,12 @@ def check_old_payments(cluster, is_control):
         cluster.stop_process(name, signal.SIGTERM)
     cluster.binary_directory = BINARY_DIRECTORY
     for name in cluster.voters:
-        cluster.start_voter(name)
-    cluster.start_node()
-    cluster.start_watchtower()
+        cluster.start_participant(name)
+    cluster.start_participant("node")
+    cluster.start_participant("watchtower")
     healthy_line = "The cluster can forward, close and punish."
     require_true(
-        wait_until(lambda: cluster.run_command("status --dir node")[1].startswith(healthy_line), 90, 0.02), "no step 6"
+        retry_until(lambda: cluster.try_command("status --dir node")[1].startswith(healthy_line), 90, 0.02), "no step 6"
     )
     print_log("step 6 holds")
     time.sleep(10 * is_control)
@@ -84,8 +87,8 @@ def check_old_payments(cluster, is_control):
     print_log("last line of the node's log:", cluster.read_last_line("node"))
 
     start_standby()
-    slot = cluster.check_command("channel reserve --dir node2").strip()
-    run_logged(cluster, "approval submit --dir operator " + cluster.approve_act(f"limits allowance_slot={slot}"))
+    slot = cluster.run_command("channel reserve --dir node2").strip()
+    cluster.run_logged("approval submit --dir operator " + str(cluster.approve_act(f"limits allowance_slot={slot}")))
     cluster.stop_process("node2", signal.SIGTERM)
     start_standby()
     results = send_payments(cluster, requests[-REPEAT_COUNT:])
@@ -99,7 +102,7 @@ def check_old_payments(cluster, is_control):
 def check_unresponsive_node(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
     cluster.start_all()
-    require_true(wait_until(lambda: not cluster.get_status()["problems"], 60), "the status has problems")
+    require_true(retry_until(lambda: not cluster.get_status()["problems"], 60), "the status has problems")
     if not is_control:
         cluster.processes["node"].send_signal(signal.SIGSTOP)
     codes = [problem["code"] for problem in cluster.get_status()["problems"]]

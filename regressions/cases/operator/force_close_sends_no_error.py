@@ -6,8 +6,10 @@ With --control the cap has its default.
 
 import time
 
-from operator_harness import run_logged
-from rotation_harness import Peers, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 
 def check_error(cluster, is_control):
@@ -17,13 +19,13 @@ def check_error(cluster, is_control):
     (channel,) = peers.open_channels([0])
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 60})
     time.sleep(1)
-    cluster.run_command(f"channel close --dir node {channel.hex()}")
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no mutual close")
+    cluster.try_command(f"channel close --dir node {channel.hex()}")
+    require_true(retry_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no mutual close")
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 70, "mining_sat_per_vb": 70})
     time.sleep(3)
-    status, _, error = run_logged(cluster, f"channel close --force --dir node {channel.hex()}")
-    cluster.mine_blocks(5, 1, 1)
-    has_error = bool(wait_until(lambda: any(kind == "error" for _, kind, _ in peers.errors), 20))
+    status, _, error = cluster.run_logged(f"channel close --force --dir node {channel.hex()}")
+    cluster.generate_blocks(5, 1, 1)
+    has_error = bool(retry_until(lambda: any(kind == "error" for _, kind, _ in peers.errors), 20))
     return (
         has_error,
         "an `error` message to the peer",

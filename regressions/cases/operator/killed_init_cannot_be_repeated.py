@@ -8,14 +8,9 @@ import signal
 import subprocess
 import sys
 
-from operator_harness import (
-    run_logged,
-)
-from rotation_harness import (
-    require_true,
-    run_scenario,
-    wait_until,
-)
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import run_scenario
 
 LIBRARY_SOURCE = """
 #define _GNU_SOURCE
@@ -39,22 +34,22 @@ def check_repetition(cluster, is_control):
         f"{f'--relay {relay_address}' if has_relay else ''}"
     )
     if has_relay and not is_control:
-        cluster.start_process("init", command)
+        cluster.spawn_process("init", command)
         require_true(
-            wait_until(lambda: "retrying" in cluster.read_log("init")), "`setup init` does not wait for the relay"
+            retry_until(lambda: "retrying" in cluster.read_log("init")), "`setup init` does not wait for the relay"
         )
         cluster.stop_process("init", signal.SIGTERM)
     elif not has_relay:
-        library_path = f"{cluster.root}/killing_mkdir.so"
+        library_path = f"{cluster.directory}/killing_mkdir.so"
         definition = f'-DDIRECTORY_NAME="{"public" if is_control else "data"}"'
         compiler_command = ["cc", "-shared", "-fPIC", definition, "-o", library_path, "-x", "c", "-"]
         subprocess.run(compiler_command, input=LIBRARY_SOURCE, text=True, check=True)
-        cluster.start_process("init", command, ["env", f"LD_PRELOAD={library_path}"])
-        require_true(cluster.wait_for_exit("init", 20) == -signal.SIGKILL, "`setup init` was not killed at its mkdir")
+        cluster.spawn_process("init", command, prefix=["env", f"LD_PRELOAD={library_path}"])
+        require_true(cluster.wait_for_exit("init") == -signal.SIGKILL, "`setup init` was not killed at its mkdir")
     if has_relay:
-        cluster.start_process("relay", f"setup relay --exchange relay --listen {relay_address}")
-    status, _, error = run_logged(cluster, command)
-    has_store = (cluster.root / "device0/data/store").exists()
+        cluster.spawn_process("relay", f"setup relay --exchange relay --listen {relay_address}")
+    status, _, error = cluster.run_logged(command)
+    has_store = (cluster.directory / "device0/data/store").exists()
     return (
         status == 0 and has_store,
         "the repeated `setup init` exits with 0, and the voter has a store",

@@ -3,8 +3,8 @@
 The wallet has one output of 120,000 sat and three of 1,200 sat. With --control it has only the first.
 """
 
-from operator_harness import mine_until_exit
-from rotation_harness import DESTINATION, run_scenario
+from deployment import DESTINATION
+from rotation_harness import run_scenario
 from sweep_harness import set_feerates, start_sweep
 
 MIN_PAYOUT_SAT = 85_500
@@ -14,7 +14,7 @@ def check_payout(cluster, is_control):
     outputs = [(120_000, 1)] + ([] if is_control else [(1_200, 3)])
     start_sweep(cluster, outputs, 10)
     set_feerates(cluster, 300)
-    status, paid_sat = mine_until_exit(cluster, "sweep", 300), cluster.get_balance(DESTINATION)
+    status, paid_sat = cluster.mine_until_exit("sweep", 300), cluster.get_balance(DESTINATION)
     return (
         status == 0 and paid_sat >= MIN_PAYOUT_SAT,
         f"exit status 0 and a payout of at least {MIN_PAYOUT_SAT} sat",

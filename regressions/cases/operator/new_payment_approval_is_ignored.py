@@ -3,7 +3,8 @@
 With --control the first approval is never used.
 """
 
-from deployment import FAIL, Peers, run_check
+from deployment import run_check
+from sim_peers import FAIL, Peers
 
 AMOUNT_SAT, FEE_SAT = 100_000, 500
 
@@ -17,10 +18,10 @@ def check_second_approval(cluster, is_control):
     first_path = cluster.approve_act(act)
     if not is_control:
         command = peers.build_pay_command(outgoing, invoice, AMOUNT_SAT, FAIL)
-        assert cluster.run_command(f"{command} --approval {first_path}").status == 1
+        assert cluster.run_logged(f"{command} --approval {first_path}").status == 1
     second_path = cluster.approve_act(f"{act} --fee-limit-msat {FEE_SAT * 1000}")
     command = peers.build_pay_command(outgoing, invoice, AMOUNT_SAT + FEE_SAT)
-    result = cluster.run_command(f"{command} --approval {second_path}")
+    result = cluster.run_logged(f"{command} --approval {second_path}")
     return (
         result.status == 0,
         "exit status 0 for a payment within its approval",

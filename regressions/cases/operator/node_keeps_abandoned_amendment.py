@@ -5,7 +5,8 @@ With --control no voter records the first amendment.
 
 import time
 
-from deployment import VOTERS, Peers, run_check, wait_until
+from deployment import VOTERS, retry_until, run_check
+from sim_peers import Peers
 
 LIFETIME_S = 20
 
@@ -15,20 +16,20 @@ def check_node_settings(cluster, is_control):
     peers = Peers(cluster, 2)
     channels = peers.open_channels([(index, 4_000_000, 2_000_000) for index in range(2)])
 
-    first_path = cluster.approve_act("suspend", expires_in_s=LIFETIME_S)
+    first_path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
     expired_at_s = time.time() + LIFETIME_S
     cluster.stop_processes(VOTERS[1:])
     if not is_control:
-        assert cluster.run_command(f"approval submit --dir operator {first_path}").status == 3
+        assert cluster.run_logged(f"approval submit --dir operator {first_path}").status == 3
     time.sleep(max(0, expired_at_s - time.time()))
     cluster.stop_processes(["device0"])
 
     cluster.start_participants(VOTERS[1:])
-    assert wait_until(lambda: cluster.get_status()["healthy_voter_count"] == 6, 60, 0.5)
+    assert retry_until(lambda: cluster.get_status()["healthy_voter_count"] == 6, 60, 0.5)
     second_path = cluster.approve_act("limits daily_spending_limit_sat=5000", devices=(1, 2, 3))
-    cluster.require_success(f"approval submit --dir operator {second_path}")
+    cluster.run_command(f"approval submit --dir operator {second_path}")
     cluster.wait_until_healthy(update_margin=1)
-    wait_until(lambda: peers.usable.issuperset(channels), 60)
+    retry_until(lambda: peers.usable.issuperset(channels), 60)
     outcome = peers.run_forward(*channels, 30_000)
     return outcome == "fulfilled", "a fulfilled forward", f"{outcome}, problems {cluster.get_status()['problems']}"
 

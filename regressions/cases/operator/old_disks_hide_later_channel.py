@@ -4,7 +4,7 @@ The devices run on copies of their directories from between two openings. With -
 """
 
 from old_disk_harness import DEVICE_INDEXES, OldDiskDeployment
-from operator_harness import approve_plan, freeze_devices
+from operator_harness import approve_plan
 from rotation_harness import run_scenario
 
 
@@ -12,7 +12,7 @@ def check_recovery(cluster, is_control):
     deployment = OldDiskDeployment(cluster)
     deployment.close_channels(deployment.channels)
     deployment.start_devices(uses_old_disks=not is_control)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
     return deployment.check_sweep()
 

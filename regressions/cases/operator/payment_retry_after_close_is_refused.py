@@ -5,7 +5,8 @@ With --control the peer fails the payment off chain instead.
 
 import time
 
-from deployment import FAIL, HOLD, Peers, run_check, wait_until
+from deployment import retry_until, run_check
+from sim_peers import FAIL, HOLD, Peers
 
 AMOUNT_SAT = 100_000
 LIFETIME_S = 20
@@ -20,18 +21,19 @@ def check_retry(cluster, is_control):
     invoice = peers.create_invoice(incoming, first)
     act = f"payment --payment-hash {invoice[1]} --amount-msat {AMOUNT_SAT * 1000}"
     command = peers.build_pay_command(first, invoice, AMOUNT_SAT, FAIL if is_control else HOLD)
-    attempt = cluster.start_process("pay", f"{command} --approval {cluster.approve_act(act, expires_in_s=LIFETIME_S)}")
+    attempt = cluster.spawn_process(
+        "pay", f"{command} --approval " + str(cluster.approve_act(f"--expires-in-s {LIFETIME_S} {act}"))
+    )
     expiry_time = time.time() + LIFETIME_S
-    assert wait_until(lambda: peers.changes[invoice[0]])
+    assert retry_until(lambda: peers.changes[invoice[0]])
     # The held HTLC expires, so the node closes its channel and times it out.
     cluster.mine_until_exit("pay", 200, 0.2)
     assert attempt.wait(30) == 1
-    cluster.print_log("pay")
     assert ("outgoing", "fulfilled") not in peers.changes[invoice[0]]
     time.sleep(max(2, expiry_time + 2 - time.time()))
     assert cluster.wait_until_healthy() and second in peers.usable
     command = peers.build_pay_command(second, invoice, AMOUNT_SAT)
-    result = cluster.run_command(f"{command} --approval {cluster.approve_act(act)}")
+    result = cluster.run_logged(f"{command} --approval {cluster.approve_act(act)}")
     return (
         result.status == 0,
         "exit status 0 for the retry with a new approval",

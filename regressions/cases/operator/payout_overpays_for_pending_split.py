@@ -5,8 +5,10 @@ The feerate rises from 1 to 50 sat/vB after it, and the watchtower is lost. With
 
 import struct
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import Peers, decode_address, run_scenario
+from deployment import decode_address
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 from sweep_harness import DEVICE_INDEXES, start_maintenance
 
 # The maintenance has about 1,500 vB, and the payouts of all 205 outputs 12,000 vB.
@@ -18,7 +20,7 @@ def check_payout(cluster, is_control):
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
     cluster.call_ledger("simfund", [{"value": 30_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
-    cluster.mine_blocks(1)
+    cluster.generate_blocks(1)
     maintenance_txid = start_maintenance(cluster)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
@@ -27,12 +29,12 @@ def check_payout(cluster, is_control):
     input_hash, input_vout = struct.unpack_from("<32sI", raw_transaction, 7)
     output_count = raw_transaction[7 + 41 * raw_transaction[6]]
     if is_control:
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    status = mine_until_exit(cluster, "sweep", 600)
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    status = cluster.mine_until_exit("sweep", 600)
     spends = [cluster.call_ledger("simgetspend", f"{maintenance_txid}:{vout}") for vout in range(output_count)]
     input_spend = cluster.call_ledger("simgetspend", f"{input_hash[::-1].hex()}:{input_vout}")
     if input_spend and input_spend["txid"] != maintenance_txid:

@@ -4,8 +4,10 @@ The wallet has one output of 20,000,000 sat and 200 of 12,000 sat, which cost 5,
 With --control it has only the first.
 """
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
 
 DEVICE_INDEXES = (0, 1, 2)
 
@@ -20,14 +22,14 @@ def check_payout(cluster, is_control):
     if not is_control:
         cluster.fund_address(cluster.wallet_address, 12_000, 200)
     for index in DEVICE_INDEXES:
-        cluster.start_voter(f"device{index}")
+        cluster.start_participant(f"device{index}")
     set_feerate(cluster, 100)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no payout")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    require_true(retry_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no payout")
     set_feerate(cluster, 400)
-    status = mine_until_exit(cluster, "sweep", 300)
+    status = cluster.mine_until_exit("sweep", 300)
     paid_sat, wallet_sat = map(cluster.get_balance, (DESTINATION, cluster.wallet_address))
     # The payout of the small outputs stays unconfirmed if it was broadcast before the rise.
     expected_status = 3 if cluster.call_ledger("getrawmempool") else 0

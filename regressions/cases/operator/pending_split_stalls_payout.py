@@ -7,8 +7,11 @@ With --control the maintenance confirms first.
 import signal
 import time
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, Peers, decode_address, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, decode_address, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 from sweep_harness import DEVICE_INDEXES, set_feerates, start_maintenance
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
@@ -22,43 +25,43 @@ def check_payout(cluster, is_control):
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
     cluster.call_ledger("simfund", [{"value": 2_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
-    cluster.mine_blocks(1)
+    cluster.generate_blocks(1)
     start_maintenance(cluster)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     if is_control:
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
     set_feerates(cluster, 200)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
     sweep = cluster.processes["sweep"]
     for _ in range(600):
         # No payout may be broadcast between the read of the log and the block.
         sweep.send_signal(signal.SIGSTOP)
         is_resolved = "0 open, 0 resolving" in cluster.read_log("sweep")
         if not is_resolved:
-            cluster.mine_blocks(1)
+            cluster.generate_blocks(1)
         sweep.send_signal(signal.SIGCONT)
         if is_resolved:
             break
         time.sleep(0.05)
     set_feerates(cluster, 200, 1000)
-    require_true(wait_until(lambda: "paid the wallet" in cluster.read_log("sweep"), 60), "no payout")
+    require_true(retry_until(lambda: "paid the wallet" in cluster.read_log("sweep"), 60), "no payout")
     cluster.stop_process("sweep")
     previous_sat = cluster.get_balance(DESTINATION)
-    cluster.check_command(f"recover plan --dir rescue --destination {NEW_DESTINATION} --yes --output new.proposal")
+    cluster.run_command(f"recover plan --dir rescue --destination {NEW_DESTINATION} --yes --output new.proposal")
     for index in DEVICE_INDEXES:
-        cluster.check_command(f"approval approve --dir device{index} --yes new.proposal")
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan new.proposal --slot-count 100")
+        cluster.run_command(f"approval approve --dir device{index} --yes new.proposal")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan new.proposal --slot-count 100")
     require_true(
-        wait_until(lambda: "paid the wallet" in cluster.read_log("sweep")[cluster.log_offsets["sweep"] :], 60),
+        retry_until(lambda: "paid the wallet" in cluster.read_log("sweep")[cluster.log_offsets["sweep"] :], 60),
         "no replacement",
     )
     set_feerates(cluster, 200)
-    status = mine_until_exit(cluster, "sweep", 200, 0.05)
+    status = cluster.mine_until_exit("sweep", 200, 0.05)
     set_feerates(cluster, 10)
-    mine_until_exit(cluster, "sweep", 200, 0.05)
+    cluster.mine_until_exit("sweep", 200, 0.05)
     superseded_sat = cluster.get_balance(DESTINATION) - previous_sat
     return (
         (status, superseded_sat) == (0, 0),

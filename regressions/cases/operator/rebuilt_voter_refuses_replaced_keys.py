@@ -6,7 +6,7 @@ With --control the original watchtower stays.
 import shutil
 import time
 
-from deployment import run_check, wait_until
+from deployment import retry_until, run_check
 
 LIFETIME_S = 15
 
@@ -15,17 +15,17 @@ def check_rebuild(cluster, is_control):
     cluster.start_funded()
     # docs/operations.md, "A compromised node"
     node_identity = cluster.add_coordinator("node-new", "node")
-    cluster.set_node_ports("node-new", 1)
-    cluster.require_success("setup restore --dir old-node --backup node.backup")
-    cluster.require_success("setup inherit-node-id --dir node-new --from old-node")
-    path = cluster.amend_settings(f"node-key {node_identity}", expires_in_s=LIFETIME_S)
+    cluster.assign_node_ports("node-new")
+    cluster.run_command("setup restore --dir old-node --backup node.backup")
+    cluster.run_command("setup inherit-node-id --dir node-new --from old-node")
+    path = cluster.submit_act(f"--expires-in-s {LIFETIME_S} node-key {node_identity}")
     cluster.stop_processes(["node"])
     cluster.start_participants(["node-new"])
     if not is_control:
         # docs/operations.md, "Add a watchtower"
         identity = cluster.add_coordinator("watchtower-new", "watchtower1")
-        path = cluster.amend_settings(
-            f"watchtowers --add {identity} --remove public/watchtower.identity", expires_in_s=LIFETIME_S
+        path = cluster.submit_act(
+            f"--expires-in-s {LIFETIME_S} watchtowers --add {identity} --remove public/watchtower.identity"
         )
         cluster.stop_processes(["watchtower"])
         cluster.start_participants(["watchtower-new"])
@@ -34,12 +34,12 @@ def check_rebuild(cluster, is_control):
 
     # docs/operations.md, "A lost disk"
     cluster.stop_processes(["device1"])
-    shutil.move(f"{cluster.root}/device1/data", f"{cluster.root}/device1-data")
+    shutil.move(f"{cluster.directory}/device1/data", f"{cluster.directory}/device1-data")
     cluster.start_participants(["device1"])
     time.sleep(3)
-    wait_until(lambda: cluster.get_status()["voters"][1]["state"] in ("ready", "slow"), 75, 1)
+    retry_until(lambda: cluster.get_status()["voters"][1]["state"] in ("ready", "slow"), 75, 1)
     voter = cluster.get_status()["voters"][1]
-    cluster.run_command(f"approval submit --dir operator {path}")
+    cluster.run_logged(f"approval submit --dir operator {path}")
     return (
         voter["state"] in ("ready", "slow"),
         "device1 ready within 75 s",

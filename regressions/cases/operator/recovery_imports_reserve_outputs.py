@@ -3,15 +3,17 @@
 The blocks with those outputs are pruned, so no search of blocks finds them. With --control the ledger has no fault.
 """
 
-from operator_harness import approve_plan, freeze_devices
-from rotation_harness import Peers, run_scenario, wait_until
+from deployment import retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 DEVICE_INDEXES = (0, 1, 2)
 
 
 def check_close(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
-    cluster.mine_blocks(20)
+    cluster.generate_blocks(20)
     prune_height = cluster.get_height() - 10
     cluster.start_all()
     peers = Peers(cluster, 1)
@@ -22,15 +24,15 @@ def check_close(cluster, is_control):
         error = {"code": -8, "message": "Scan already in progress"}
         behavior = {"errors": {"scantxoutset": error}, "prune_height": prune_height}
         cluster.call_ledger("simsetbehavior", behavior)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
 
     def mine_until_closed():
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
         return peers.is_funding_spent(channel)
 
-    is_closed = bool(wait_until(mine_until_closed, 60, 0.5))
+    is_closed = bool(retry_until(mine_until_closed, 60, 0.5))
     return is_closed, "a confirmed commitment", f"{is_closed=}: {cluster.read_last_line('sweep')}"
 
 

@@ -7,21 +7,12 @@ certificate.
 
 import time
 
-from operator_harness import (
-    approve_plan,
-    freeze_devices,
-    mine_until_exit,
-    run_logged,
-    start_delay_proxy,
-)
-from rotation_harness import (
-    DESTINATION,
-    Peers,
-    print_log,
-    require_true,
-    run_scenario,
-    wait_until,
-)
+from case_result import print_log
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan, start_delay_proxy
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 # The payout of the fee outputs costs about 9,000 sat.
 DELAY_S, PUSH_SAT, MAX_FEE_SAT = 0.3, 900_000, 20_000
@@ -30,11 +21,11 @@ DEVICE_INDEXES = (0, 1, 2)
 
 def check_recovery(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
-    proxy_address, config_path = cluster.allocate_address(), cluster.root / "node/config.toml"
+    proxy_address, config_path = cluster.allocate_address(), cluster.directory / "node/config.toml"
     start_delay_proxy(proxy_address, cluster.addresses["device2"], DELAY_S)
     config_path.write_text(config_path.read_text().replace(cluster.addresses["device2"], proxy_address))
     cluster.start_all()
-    require_true(wait_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
+    require_true(retry_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
     peers = Peers(cluster, 1)
     initial_sat = cluster.sum_accounts_sat()
     for name in ["device0", "device1"]:
@@ -43,33 +34,34 @@ def check_recovery(cluster, is_control):
 
     request_id = peers.request_channel(0, 1_000_000, PUSH_SAT)
     channel = require_true(
-        wait_until(lambda: peers.funded.get(request_id), 30, 0.001), "the peer got no funding_signed"
+        retry_until(lambda: peers.funded.get(request_id), 30, 0.001), "the peer got no funding_signed"
     )
     time.sleep(3 if is_control else 0)
     for name in ["device2", "node", "watchtower", *cluster.voters]:
         cluster.stop_process(name)
 
     def is_funded():
-        return cluster.mine_blocks(1) or not peers.is_funding_spent(channel)
+        return cluster.generate_blocks(1) or not peers.is_funding_spent(channel)
 
-    require_true(wait_until(is_funded, 20, 0.5), "the funding did not confirm")
-    cluster.mine_blocks(6)
+    require_true(retry_until(is_funded, 20, 0.5), "the funding did not confirm")
+    cluster.generate_blocks(6)
 
     for index in DEVICE_INDEXES:
-        cluster.start_voter(f"device{index}")
-    freeze_devices(cluster, DEVICE_INDEXES)
-    is_listed = peers.outpoints[channel][0] in run_logged(cluster, "recover status --dir rescue")[1]
+        cluster.start_participant(f"device{index}")
+    cluster.freeze_devices(DEVICE_INDEXES)
+    is_listed = peers.outpoints[channel][0] in cluster.run_logged("recover status --dir rescue")[1]
     peers.send_action(channel, bytes([4, 0]))
     require_true(
-        wait_until(lambda: cluster.mine_blocks(1) or peers.is_funding_spent(channel), 20, 0.5), "the peer did not close"
+        retry_until(lambda: cluster.generate_blocks(1) or peers.is_funding_spent(channel), 20, 0.5),
+        "the peer did not close",
     )
-    cluster.mine_blocks(6)
-    cluster.start_process("wait", "recover wait --slot-count 0 --dir rescue")
-    print_log("`recover wait` exits with", mine_until_exit(cluster, "wait", 100), cluster.read_last_line("wait"))
+    cluster.generate_blocks(6)
+    cluster.spawn_process("wait", "recover wait --slot-count 0 --dir rescue")
+    print_log("`recover wait` exits with", cluster.mine_until_exit("wait", 100), cluster.read_last_line("wait"))
     cluster.stop_process("wait")
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    require_true(cluster.mine_until_exit("sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + PUSH_SAT - cluster.get_balance(DESTINATION)
     is_complete = cluster.read_last_line("sweep").startswith("Recovery is complete")
     return (

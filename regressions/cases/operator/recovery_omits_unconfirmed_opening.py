@@ -7,17 +7,11 @@ With --control device2 has the opening's certificate.
 import re
 import time
 
-from operator_harness import (
-    approve_plan,
-    freeze_devices,
-    start_delay_proxy,
-)
-from rotation_harness import (
-    Peers,
-    require_true,
-    run_scenario,
-    wait_until,
-)
+from checks import require_true
+from deployment import retry_until
+from operator_harness import approve_plan, start_delay_proxy
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 DELAY_S, PUSH_SAT = 0.3, 900_000
 DEVICE_INDEXES = (0, 1, 2)
@@ -25,11 +19,11 @@ DEVICE_INDEXES = (0, 1, 2)
 
 def check_recovery(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
-    proxy_address, config_path = cluster.allocate_address(), cluster.root / "node/config.toml"
+    proxy_address, config_path = cluster.allocate_address(), cluster.directory / "node/config.toml"
     start_delay_proxy(proxy_address, cluster.addresses["device2"], DELAY_S)
     config_path.write_text(config_path.read_text().replace(cluster.addresses["device2"], proxy_address))
     cluster.start_all()
-    require_true(wait_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
+    require_true(retry_until(lambda: cluster.get_status()["free_slot_count"] == 4), "the slot pool is not full")
     peers = Peers(cluster, 1)
     for name in ["device0", "device1"]:
         cluster.stop_process(name)
@@ -37,12 +31,12 @@ def check_recovery(cluster, is_control):
 
     request_id = peers.request_channel(0, 1_000_000, PUSH_SAT)
     channel = require_true(
-        wait_until(lambda: peers.funded.get(request_id), 30, 0.001), "the peer got no funding_signed"
+        retry_until(lambda: peers.funded.get(request_id), 30, 0.001), "the peer got no funding_signed"
     )
     time.sleep(3 if is_control else 0)
     for name in ["device2", "node", "watchtower", *cluster.voters]:
         cluster.stop_process(name)
-    require_true(wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"]), "no funding in the mempool")
+    require_true(retry_until(lambda: cluster.call_ledger("getmempoolinfo")["size"]), "no funding in the mempool")
     mined_txids = set()
 
     def mine_without_funding():
@@ -52,13 +46,13 @@ def check_recovery(cluster, is_control):
         return cluster.processes["sweep"].poll() is not None
 
     for index in DEVICE_INDEXES:
-        cluster.start_voter(f"device{index}")
-    freeze_devices(cluster, DEVICE_INDEXES)
+        cluster.start_participant(f"device{index}")
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    require_true(wait_until(mine_without_funding, 90, 0.5), "`recover sweep` did not end")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    require_true(retry_until(mine_without_funding, 90, 0.5), "`recover sweep` did not end")
     require_true(peers.is_funding_spent(channel), "the funding confirmed during the sweep")
-    cluster.mine_blocks(1)
+    cluster.generate_blocks(1)
     require_true(not peers.is_funding_spent(channel), "the funding did not confirm")
     return (
         "run this again" in cluster.read_log("sweep"),

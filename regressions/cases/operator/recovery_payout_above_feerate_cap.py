@@ -11,12 +11,11 @@ def check_payout(cluster, is_control):
     cluster.stop_processes(["node"] + cluster.watchtowers + VOTERS[3:])
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 400 if is_control else 600})
     cluster.freeze_devices([0, 1, 2])
-    cluster.require_success(f"recover plan --dir rescue --destination {DESTINATION} --output plan.proposal --yes")
+    cluster.run_command(f"recover plan --dir rescue --destination {DESTINATION} --output plan.proposal --yes")
     cluster.approve_proposal("plan.proposal")
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = cluster.mine_until_exit("sweep", 120, 0.5)
     paid_sat = cluster.get_balance(DESTINATION)
-    cluster.print_log("sweep", 4)
     if status is None:
         cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 400})
         print(

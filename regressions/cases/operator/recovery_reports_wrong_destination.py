@@ -6,7 +6,10 @@ With --control the first plan is approved and submitted, but never swept.
 
 import json
 
-from deployment import DESTINATION, VOTERS, run_check, wait_until
+from deployment import DESTINATION
+from deployment import VOTERS
+from deployment import run_check
+from deployment import retry_until
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 
@@ -16,8 +19,8 @@ def list_unpaid_outputs(cluster, sweep_name):
 
     Each account and each range of values has its own payout, so their number says nothing.
     """
-    sweep_log = cluster.read_file(f"logs/{sweep_name}.log")
-    outputs = json.loads(cluster.require_success("wallet outputs --dir device0 --json"))
+    sweep_log = cluster.read_log(sweep_name)
+    outputs = json.loads(cluster.run_command("wallet outputs --dir device0 --json"))
     return [output for output in outputs if f"txid={output['spending_txid']}" not in sweep_log]
 
 
@@ -25,21 +28,21 @@ def check_changed_destination(cluster, is_control):
     cluster.start_funded()
     cluster.stop_processes(["node"] + cluster.watchtowers + VOTERS[3:])
     cluster.freeze_devices([0, 1, 2])
-    cluster.require_success(f"recover plan --dir rescue --destination {DESTINATION} --output old.proposal --yes")
+    cluster.run_command(f"recover plan --dir rescue --destination {DESTINATION} --output old.proposal --yes")
     cluster.approve_proposal("old.proposal")
-    cluster.require_success("approval submit --dir device0 old.proposal")
+    cluster.run_command("approval submit --dir device0 old.proposal")
     if not is_control:
-        cluster.start_process("old-sweep", "recover sweep --slot-count 0 --dir rescue --plan old.proposal")
-        assert wait_until(lambda: not list_unpaid_outputs(cluster, "old-sweep"), 60)
+        cluster.spawn_process("old-sweep", "recover sweep --slot-count 0 --dir rescue --plan old.proposal")
+        assert retry_until(lambda: not list_unpaid_outputs(cluster, "old-sweep"), 60)
         cluster.stop_processes(["old-sweep"])
 
     # docs/recovery.md, "The destination must change"
-    cluster.require_success(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
+    cluster.run_command(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
     cluster.approve_proposal("new.proposal")
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan new.proposal")
-    wait_until(lambda: not list_unpaid_outputs(cluster, "sweep"), 60)
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan new.proposal")
+    retry_until(lambda: not list_unpaid_outputs(cluster, "sweep"), 60)
     status = cluster.mine_until_exit("sweep", 40, 0.5)
-    last_line = cluster.read_file("logs/sweep.log").splitlines()[-1]
+    last_line = cluster.read_log("sweep").splitlines()[-1]
     old_sat, new_sat = cluster.get_balance(DESTINATION), cluster.get_balance(NEW_DESTINATION)
     return (
         status == 0 and old_sat == 0 and f"{NEW_DESTINATION} has received {new_sat} sat" in last_line,

@@ -14,21 +14,21 @@ def check_own_destination(cluster, is_control):
     cluster.stop_processes(["node"] + cluster.watchtowers + VOTERS[3:])
     cluster.freeze_devices([0, 1, 2])
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 50})
-    initial_sat = cluster.get_balance(cluster.wallet) + cluster.get_balance(cluster.reserve)
-    destination = cluster.wallet if is_control else cluster.reserve
+    initial_sat = cluster.get_balance(cluster.wallet_address) + cluster.get_balance(cluster.reserve_address)
+    destination = cluster.wallet_address if is_control else cluster.reserve_address
     expected = "a refusal of the cluster's own address, or a sweep that ends"
     commands = [
         f"recover plan --dir rescue --destination {destination} --output plan.proposal --yes",
         *(f"approval approve --dir device{index} plan.proposal --yes" for index in range(3)),
     ]
     for command in commands:
-        result = cluster.run_command(command, is_logged=False)
+        result = cluster.try_command(command)
         if result.status != 0:
             return True, expected, result.stderr.strip()
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
     status = cluster.mine_until_exit("sweep", BLOCK_COUNT, 0.7)
-    fee_sat = initial_sat - cluster.get_balance(cluster.wallet) - cluster.get_balance(cluster.reserve)
-    payout_count = cluster.read_file("logs/sweep.log").count("paid the wallet")
+    fee_sat = initial_sat - cluster.get_balance(cluster.wallet_address) - cluster.get_balance(cluster.reserve_address)
+    payout_count = cluster.read_log("sweep").count("paid the wallet")
     return (
         status is not None,
         expected,

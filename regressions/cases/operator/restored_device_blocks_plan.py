@@ -10,15 +10,18 @@ import signal
 import sys
 import time
 
-from operator_harness import approve_plan, freeze_devices, run_logged
-from rotation_harness import DESTINATION, HOLD, Peers, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import HOLD, Peers
 
 DEVICE_INDEXES, MIN_PAYOUT_SAT, MAX_FEE_SAT = (0, 1, 2), 20_480_000, 20_000
 
 
 def check_plan(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
-    cluster.check_command("setup backup --dir device2 --output device2.backup")
+    cluster.run_command("setup backup --dir device2 --output device2.backup")
     cluster.start_all()
     peers = Peers(cluster, 2)
     channels = peers.open_channels([0, 1])
@@ -37,38 +40,38 @@ def check_plan(cluster, is_control):
     if "--during-sweep" in sys.argv:
         for name in ["watchtower", *cluster.voters[3:]]:
             cluster.stop_process(name)
-        freeze_devices(cluster, DEVICE_INDEXES, "first")
+        cluster.freeze_devices(DEVICE_INDEXES, "first")
         approve_plan(cluster, DEVICE_INDEXES, "first", "first.plan")
-        cluster.start_process("first", "recover sweep --slot-count 0 --dir first --plan first.plan")
+        cluster.spawn_process("first", "recover sweep --slot-count 0 --dir first --plan first.plan")
     else:
-        cluster.mine_blocks(48)
+        cluster.generate_blocks(48)
 
     def mine_until_closed():
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
         return peers.is_funding_spent(channels[0])
 
-    require_true(wait_until(mine_until_closed, 60, 2), "the channel was not closed")
-    cluster.mine_blocks(6, 1, 0.5)
+    require_true(retry_until(mine_until_closed, 60, 2), "the channel was not closed")
+    cluster.generate_blocks(6, 1, 0.5)
     for name in ["first", "watchtower", *cluster.voters[2:]]:
         cluster.stop_process(name)
-    shutil.rmtree(cluster.root / "device2")
-    cluster.check_command("setup restore --dir device2 --backup device2.backup")
-    cluster.start_voter("device2")
-    freeze_devices(cluster, DEVICE_INDEXES)
+    shutil.rmtree(cluster.directory / "device2")
+    cluster.run_command("setup restore --dir device2 --backup device2.backup")
+    cluster.start_participant("device2")
+    cluster.freeze_devices(DEVICE_INDEXES)
 
     plan_command = f"recover plan --dir rescue --destination {DESTINATION} --yes --output plan.proposal"
-    status, _, error = run_logged(cluster, plan_command)
+    status, _, error = cluster.run_logged(plan_command)
     reserve_sat = cluster.get_reserve_balance()
 
     def mine_until_paid():
-        cluster.mine_blocks(8, 8, 0)
+        cluster.generate_blocks(8, 8, 0)
         return cluster.get_balance(DESTINATION) >= MIN_PAYOUT_SAT
 
     if status == 0:
         for index in DEVICE_INDEXES:
-            cluster.check_command(f"approval approve --dir device{index} --yes plan.proposal")
-        cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-        wait_until(mine_until_paid, 120, 0.3)
+            cluster.run_command(f"approval approve --dir device{index} --yes plan.proposal")
+        cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+        retry_until(mine_until_paid, 120, 0.3)
     paid_sat, kept_sat = cluster.get_balance(DESTINATION), cluster.get_reserve_balance()
     # With --during-sweep, the first recovery has closed both channels.
     min_kept_sat = 0 if "--during-sweep" in sys.argv else reserve_sat - MAX_FEE_SAT

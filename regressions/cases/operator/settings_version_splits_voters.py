@@ -5,7 +5,8 @@ With --control no voter records the first amendment.
 
 import time
 
-from deployment import VOTERS, Peers, run_check
+from deployment import VOTERS, run_check
+from sim_peers import Peers
 
 LIFETIME_S = 15
 
@@ -17,10 +18,10 @@ def check_settings(cluster, is_control):
     others = VOTERS[1:] + ["node"] + cluster.watchtowers
 
     # During an outage, `suspend` reaches only device0, and then expires.
-    first_path = cluster.approve_act("suspend", expires_in_s=LIFETIME_S)
+    first_path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
     cluster.stop_processes(others)
     if not is_control:
-        assert cluster.run_command(f"approval submit --dir operator {first_path}").status == 3
+        assert cluster.run_logged(f"approval submit --dir operator {first_path}").status == 3
     cluster.stop_processes(["device0"])
     time.sleep(LIFETIME_S)
 
@@ -29,25 +30,24 @@ def check_settings(cluster, is_control):
     assert cluster.wait_until_healthy(update_margin=1)
     second_path = cluster.approve_act("limits daily_spending_limit_sat=5000", devices=())
     approvals = [
-        cluster.run_command(f"approval approve --dir device{index} {second_path} --yes", is_logged=False)
-        for index in (1, 2, 3)
+        cluster.try_command(f"approval approve --dir device{index} {second_path} --yes") for index in (1, 2, 3)
     ]
     is_amended = all(result.status == 0 for result in approvals)
     if is_amended:
-        cluster.require_success(f"approval submit --dir operator {second_path}")
+        cluster.run_command(f"approval submit --dir operator {second_path}")
     cluster.start_participants(["device0"])
     cluster.wait_until_healthy()
 
     assert peers.run_forward(*channels, 30_000) == "fulfilled"
-    cluster.run_command("status --dir node")
-    cluster.run_command("approval propose --dir operator --output resume.proposal resume")
+    cluster.run_logged("status --dir node")
+    cluster.run_logged("approval propose --dir operator --output resume.proposal resume")
     status = cluster.get_status()
     expected = {"can_forward": "yes", "suspended": False, "daily_spending_limit_sat": 5000 * is_amended}
     expected["healthy_voter_count"] = 7
     got = {key: {**status, **status["limits"]}[key] for key in expected}
     if is_amended:
         # device0 answers "recorded" only once it has replaced the first amendment.
-        output = cluster.require_success(f"approval submit --dir operator {second_path}")
+        output = cluster.run_command(f"approval submit --dir operator {second_path}")
         expected["recorded_count"], got["recorded_count"] = 7, output.count(" recorded")
     return got == expected, f"status of a forwarding cluster with {expected}", got
 

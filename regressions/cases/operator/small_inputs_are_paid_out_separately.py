@@ -6,8 +6,10 @@ mempool, the estimate rises from 100 to 400 sat/vB, and falls again. With --cont
 
 import signal
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
 from sweep_harness import wait_for_payouts
 
 DEVICE_INDEXES = (0, 1, 2)
@@ -22,25 +24,25 @@ def check_payout(cluster, is_control):
     cluster.fund_address(cluster.wallet_address, 20_000_000, 1)
     cluster.fund_address(cluster.wallet_address, 14_000, 20)
     for index in DEVICE_INDEXES:
-        cluster.start_voter(f"device{index}")
+        cluster.start_participant(f"device{index}")
     set_feerate(cluster, 100)
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
     _, small_txid = wait_for_payouts(cluster, 2)
     # Only the payout of the large output confirms.
     cluster.processes["sweep"].send_signal(signal.SIGSTOP)
     cluster.call_ledger("simevict", small_txid)
-    cluster.mine_blocks(1)
+    cluster.generate_blocks(1)
     cluster.processes["sweep"].send_signal(signal.SIGCONT)
     if (wallet_sat := cluster.get_balance(cluster.wallet_address)) != 280_000:
         return False, "280,000 sat in the wallet after the first payout", f"{wallet_sat=}"
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no second payout")
+    require_true(retry_until(lambda: cluster.call_ledger("getrawmempool"), 60), "the mempool has no second payout")
     if not is_control:
         set_feerate(cluster, 400)
-        require_true(wait_until(lambda: "no fee within the caps" in cluster.read_log("sweep"), 60), "no warning")
+        require_true(retry_until(lambda: "no fee within the caps" in cluster.read_log("sweep"), 60), "no warning")
         set_feerate(cluster, 100)
-    status = mine_until_exit(cluster, "sweep", 300)
+    status = cluster.mine_until_exit("sweep", 300)
     paid_sat, wallet_sat = map(cluster.get_balance, (DESTINATION, cluster.wallet_address))
     return (
         (status, wallet_sat) == (0, 0) and paid_sat >= 20_145_000,

@@ -4,19 +4,19 @@ The wallet has one output of 20,000,000 sat and 200 of 5,000 sat. With the first
 45 sat/vB, at which the latter exceed the cap. With --control it stays.
 """
 
-from operator_harness import mine_until_exit
-from rotation_harness import DESTINATION, run_scenario, wait_until
+from deployment import DESTINATION, retry_until
+from rotation_harness import run_scenario
 from sweep_harness import set_feerates, start_sweep
 
 
 def check_payout(cluster, is_control):
     start_sweep(cluster, [(20_000_000, 1), (5_000, 200)], 10)
-    wait_until(lambda: len(cluster.call_ledger("getrawmempool")) == 2, 60)
+    retry_until(lambda: len(cluster.call_ledger("getrawmempool")) == 2, 60)
     cluster.stop_process("sweep")
-    cluster.mine_blocks(1)
+    cluster.generate_blocks(1)
     set_feerates(cluster, 10 if is_control else 45)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-    status = mine_until_exit(cluster, "sweep", 600)
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+    status = cluster.mine_until_exit("sweep", 600)
     paid_sat, wallet_sat = map(cluster.get_balance, (DESTINATION, cluster.wallet_address))
     return (
         (status, wallet_sat) == (0, 0) and paid_sat >= 20_880_000,

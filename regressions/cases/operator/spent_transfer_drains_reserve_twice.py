@@ -3,7 +3,7 @@
 The operator follows the message of exit status 1. With --control the other withdrawal comes after the payout.
 """
 
-from deployment import DESTINATION, run_check, wait_until
+from deployment import DESTINATION, retry_until, run_check
 
 OTHER_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 RESERVE_SAT, AMOUNT_SAT, MAX_FEE_SAT = 20_000_000, 9_900_000, 10_000
@@ -11,10 +11,10 @@ RESERVE_SAT, AMOUNT_SAT, MAX_FEE_SAT = 20_000_000, 9_900_000, 10_000
 
 def check_withdrawal(cluster, is_control):
     def run_withdrawal(path):
-        result = cluster.run_command(f"wallet withdraw --dir node --approval {path}")
-        cluster.mine_blocks(3)
+        result = cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
+        cluster.generate_blocks(3)
         height = cluster.get_height()
-        assert wait_until(lambda: all(voter["ledger_height"] == height for voter in cluster.get_status()["voters"]))
+        assert retry_until(lambda: all(voter["ledger_height"] == height for voter in cluster.get_status()["voters"]))
         return result
 
     cluster.start_funded(wallet_outputs=(1_000_000,), reserve_outputs=(RESERVE_SAT,))
@@ -32,7 +32,7 @@ def check_withdrawal(cluster, is_control):
         path = cluster.approve_act(act)
         assert run_withdrawal(path).status == 0 or run_withdrawal(path).status == 0
     paid_sat = cluster.get_balance(DESTINATION)
-    reserve_sat, min_reserve_sat = cluster.get_balance(cluster.reserve), RESERVE_SAT - AMOUNT_SAT - MAX_FEE_SAT
+    reserve_sat, min_reserve_sat = cluster.get_balance(cluster.reserve_address), RESERVE_SAT - AMOUNT_SAT - MAX_FEE_SAT
     return (
         paid_sat == AMOUNT_SAT and reserve_sat >= min_reserve_sat,
         f"{AMOUNT_SAT} sat paid, and at least {min_reserve_sat} sat in the reserve",

@@ -5,8 +5,10 @@
 
 import time
 
+from deployment import retry_until
 from payout_harness import Payer
-from rotation_harness import FULFILL, run_scenario, wait_until
+from rotation_harness import run_scenario
+from sim_peers import FULFILL
 
 
 def check_payment(cluster, is_control):
@@ -18,20 +20,20 @@ def check_payment(cluster, is_control):
     for action in (bytes([4, 0]), b"\x05"):
         payer.peers.send_action(payer.channels[0], action)
         time.sleep(1)
-        cluster.mine_blocks(3, 1)
+        cluster.generate_blocks(3, 1)
     if not is_control:
         cluster.stop_process("device4")
-    cluster.start_node("node2")
+    cluster.start_participant("node2")
     time.sleep(6)
     if not is_control:
-        cluster.start_voter("device4")
+        cluster.start_participant("device4")
     cluster.wait_until_ready(20)
 
     def repeat_payment():
-        cluster.mine_blocks(20)
+        cluster.generate_blocks(20)
         return payer.run_payment(1, 50_000, FULFILL, approval)[0] == 0
 
-    is_paid = wait_until(repeat_payment, 16, 2)
+    is_paid = retry_until(repeat_payment, 16, 2)
     return is_paid, "exit status 0", payer.run_payment(1, 50_000, FULFILL, approval)
 
 

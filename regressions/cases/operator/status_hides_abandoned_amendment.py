@@ -5,7 +5,8 @@ No later amendment takes that version, and a third device is down. With --contro
 
 import time
 
-from deployment import VOTERS, Peers, run_check, wait_until
+from deployment import VOTERS, retry_until, run_check
+from sim_peers import Peers
 
 LIFETIME_S = 30
 
@@ -17,25 +18,25 @@ def check_status(cluster, is_control):
     clients = ["node"] + cluster.watchtowers
 
     cluster.stop_processes(clients)
-    path = cluster.approve_act("suspend", expires_in_s=LIFETIME_S)
+    path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
     expired_at_s = time.time() + LIFETIME_S
     cluster.stop_processes(VOTERS[2:])
     if not is_control:
-        assert cluster.run_command(f"approval submit --dir operator {path}").status == 3
+        assert cluster.run_logged(f"approval submit --dir operator {path}").status == 3
     time.sleep(max(0, expired_at_s - time.time()))
-    assert wait_until(lambda: peers.usable.isdisjoint(channels), 60)
+    assert retry_until(lambda: peers.usable.isdisjoint(channels), 60)
     cluster.start_participants(VOTERS[2:] + clients)
-    assert wait_until(lambda: all(voter["state"] == "ready" for voter in cluster.get_status()["voters"][2:]), 60, 0.5)
-    assert wait_until(lambda: peers.usable.issuperset(channels), 60)
-    assert wait_until(lambda: cluster.get_status()["can_punish"] == "yes", 60, 1)
+    assert retry_until(lambda: all(voter["state"] == "ready" for voter in cluster.get_status()["voters"][2:]), 60, 0.5)
+    assert retry_until(lambda: peers.usable.issuperset(channels), 60)
+    assert retry_until(lambda: cluster.get_status()["can_punish"] == "yes", 60, 1)
     assert peers.run_forward(*channels, 30_000) == "fulfilled"
 
     cluster.stop_processes(["device2"])
-    assert wait_until(lambda: cluster.get_status()["voters"][2]["state"] == "down", 60, 0.5)
-    cluster.run_command("status --dir node")
+    assert retry_until(lambda: cluster.get_status()["voters"][2]["state"] == "down", 60, 0.5)
+    cluster.run_logged("status --dir node")
     status = cluster.get_status()
     outcome = peers.run_forward(*channels, 30_000)
-    cluster.run_command("status --dir operator")
+    cluster.run_logged("status --dir operator")
     return (
         (status["can_forward"] == "yes") == (outcome == "fulfilled"),
         "can_forward yes exactly if a forward is fulfilled",

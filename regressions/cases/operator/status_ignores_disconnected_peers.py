@@ -3,7 +3,8 @@
 Both peers disconnect, as when a firewall blocks the peer port. With --control they stay connected.
 """
 
-from deployment import Peers, run_check, wait_until
+from deployment import retry_until, run_check
+from sim_peers import Peers
 
 
 def check_status(cluster, is_control):
@@ -13,7 +14,7 @@ def check_status(cluster, is_control):
     if not is_control:
         for peer_index in range(2):
             peers.set_offline(peer_index)
-        assert wait_until(lambda: not any(row["is_usable"] for row in cluster.list_channels()))
+        assert retry_until(lambda: not any(row["is_usable"] for row in cluster.list_channels()))
     usable_count = sum(row["is_usable"] for row in cluster.list_channels())
     status = cluster.get_status()
     is_healthy = status["can_forward"] == "yes" and not status["problems"]

@@ -9,7 +9,8 @@ import socket
 import sys
 import time
 
-from deployment import Peers, run_check
+from deployment import run_check
+from sim_peers import Peers
 
 CHANNEL_COUNT = 30
 
@@ -17,9 +18,9 @@ CHANNEL_COUNT = 30
 def open_channels(cluster, peer_id):
     """Sends CHANNEL_COUNT `open_channel` requests at once, and returns their results."""
     request = {"open_channel": {"peer_id": peer_id, "funding_sat": 20_000}}
-    lines = [cluster.read_file("node/control.token").strip()]
+    lines = [(cluster.directory / "node/control.token").read_text().strip()]
     lines += [json.dumps({"id": index + 1, "request": request}) for index in range(CHANNEL_COUNT)]
-    with socket.create_connection(("127.0.0.1", cluster.port + 12)) as connection:
+    with socket.create_connection(cluster.config["node"]["control_listen"].split(":")) as connection:
         connection.sendall("\n".join([*lines, ""]).encode())
         connection.shutdown(socket.SHUT_WR)
         return [json.loads(line)["response"]["result"] for line in connection.makefile()]
@@ -30,7 +31,7 @@ def check_status(cluster, is_control):
     Peers(cluster, 1).open_channels([(0, 1_000_000, 0)])
     results = open_channels(cluster, cluster.list_channels()[0]["peer_id"])
     print(*results, sep="\n")
-    cluster.mine_blocks(6, 1)
+    cluster.generate_blocks(6, 1, 1)
     time.sleep(3)
     unfunded_count = sum(row["phase"] == "opening" for row in cluster.list_channels())
     status = cluster.get_status()

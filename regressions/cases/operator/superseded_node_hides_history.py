@@ -4,7 +4,8 @@ Only that host has them. Its node is first fenced and then stopped, because a re
 standby. With --control the standby does not start.
 """
 
-from deployment import Peers, run_check, wait_until
+from deployment import retry_until, run_check
+from sim_peers import Peers
 
 
 def check_export(cluster, is_control):
@@ -12,18 +13,15 @@ def check_export(cluster, is_control):
     peers = Peers(cluster, 2)
     incoming, outgoing = peers.open_channels([(0, 1_000_000, 0), (1, 1_000_000, 500_000)])
     assert peers.run_forward(incoming, outgoing, 20_000) == "fulfilled"
-    cluster.require_success("fees set --dir node --base-msat 7 --proportional-ppm 0")
+    cluster.run_command("fees set --dir node --base-msat 7 --proportional-ppm 0")
     if not is_control:
-        cluster.require_success("setup restore --dir node1 --backup node.backup")
-        text = cluster.read_file("node1/config.toml")
-        for port in (cluster.port + 10, cluster.port + 12):
-            text = text.replace(f":{port}", f":{port + 1}")
-        cluster.write_file("node1/config.toml", text)
+        cluster.run_command("setup restore --dir node1 --backup node.backup")
+        cluster.assign_node_ports("node1")
         cluster.start_participants(["node1"])
-        assert wait_until(lambda: "has taken over" in cluster.read_file("logs/node.log"))
+        assert retry_until(lambda: "has taken over" in cluster.read_log("node"))
     results = []
     for _ in range(2):
-        history, fees = (cluster.run_command(f"{command} --dir node") for command in ("history --csv", "fees show"))
+        history, fees = (cluster.run_logged(f"{command} --dir node") for command in ("history --csv", "fees show"))
         results.append(("forward_in" in history.stdout, '"base_msat": 7' in fees.stdout, history.stdout))
         cluster.stop_processes(["node"])
     return (

@@ -3,8 +3,9 @@
 The ledger estimates 510 sat/vB, and mines any feerate. With --control it estimates 400 sat/vB.
 """
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import Peers, run_scenario
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 DEVICE_INDEXES = (0, 1, 2)
 
@@ -17,10 +18,10 @@ def check_close(cluster, is_control):
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 400 if is_control else 510})
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    status = mine_until_exit(cluster, "sweep", 2000)
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    status = cluster.mine_until_exit("sweep", 2000)
     is_closed = peers.is_funding_spent(channel)
     return (
         status == 0 and is_closed,

@@ -6,8 +6,11 @@ With --control they take any feerate.
 
 import json
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, Peers, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 DEVICE_INDEXES, MIN_PAYOUT_SAT = (0, 1, 2), 50_440_000
 
@@ -17,22 +20,24 @@ def check_payout(cluster, is_control):
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 60})
-    (channel,) = json.loads(cluster.check_command("channel list --json --dir node"))
-    cluster.run_command(f"channel close --dir node {channel['channel_id']}")
-    require_true(wait_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no mutual close")
+    (channel,) = json.loads(cluster.run_command("channel list --json --dir node"))
+    cluster.try_command(f"channel close --dir node {channel['channel_id']}")
+    require_true(retry_until(lambda: cluster.call_ledger("getrawmempool")), "the mempool has no mutual close")
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 100, "mining_sat_per_vb": 0 if is_control else 100})
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "the sweep signed no commitment")
-    cluster.mine_blocks(6, 1, 0.5)
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    require_true(
+        retry_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "the sweep signed no commitment"
+    )
+    cluster.generate_blocks(6, 1, 0.5)
     is_abandoned = any(
         "abandoned" in line and " 0 abandoned" not in line for line in cluster.read_log("sweep").splitlines()
     )
     cluster.call_ledger("simsetbehavior", {})
-    status = mine_until_exit(cluster, "sweep", 600)
+    status = cluster.mine_until_exit("sweep", 600)
     paid_sat = cluster.get_balance(DESTINATION)
     return (
         not is_abandoned and status == 0 and paid_sat >= MIN_PAYOUT_SAT,

@@ -6,7 +6,7 @@ and one of 5,000 sat. The second run is at 10 sat/vB.
 
 import re
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from operator_harness import approve_plan
 from rotation_harness import run_scenario
 
 DEVICE_INDEXES, DUST_SAT = (0, 1, 2), 5_000
@@ -17,14 +17,14 @@ def check_payout(cluster, is_control):
     cluster.fund_address(cluster.wallet_address, 20_000 if is_control else 10_000, 10)
     cluster.fund_address(cluster.wallet_address, DUST_SAT, 1)
     for index in DEVICE_INDEXES:
-        cluster.start_voter(f"device{index}")
+        cluster.start_participant(f"device{index}")
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 100})
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
     results = []
     for name in ("sweep", "second_sweep"):
-        cluster.start_process(name, "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-        status = mine_until_exit(cluster, name, 600)
+        cluster.spawn_process(name, "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
+        status = cluster.mine_until_exit(name, 600)
         remaining_sat = int(re.search(r"(\d+) sat remain", cluster.read_last_line(name))[1])
         results.append((status, cluster.get_balance(cluster.wallet_address), remaining_sat))
         cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 10})

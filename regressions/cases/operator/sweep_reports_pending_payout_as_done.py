@@ -4,15 +4,15 @@ The wallet has 100 outputs of 12,000 sat. After their payout, the feerate rises 
 With --control it stays.
 """
 
-from operator_harness import mine_until_exit
-from rotation_harness import DESTINATION, run_scenario
+from deployment import DESTINATION
+from rotation_harness import run_scenario
 from sweep_harness import set_feerates, start_sweep
 
 
 def check_status(cluster, is_control):
     [txid] = start_sweep(cluster, [(12_000, 100)], 100)
     set_feerates(cluster, 100 if is_control else 105)
-    status = mine_until_exit(cluster, "sweep", 100)
+    status = cluster.mine_until_exit("sweep", 100)
     is_pending, paid_sat = txid in cluster.call_ledger("getrawmempool"), cluster.get_balance(DESTINATION)
     return (
         status in ((3, None) if is_pending else (0,)),

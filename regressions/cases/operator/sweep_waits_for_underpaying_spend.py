@@ -6,8 +6,11 @@ must still pay its recipient. With --control both confirm before the rise.
 
 import json
 
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
-from rotation_harness import DESTINATION, Peers, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import DESTINATION, retry_until
+from operator_harness import approve_plan
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 RECIPIENT = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 DEVICE_INDEXES, AMOUNT_SAT = (0, 1, 2), 2_500_000
@@ -19,19 +22,19 @@ def check_payout(cluster, is_control):
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
     approval = cluster.approve_act(f"withdrawal --address {RECIPIENT} --amount-sat {AMOUNT_SAT}")
-    cluster.run_command(f"wallet withdraw --dir node --approval {approval}")
-    (channel,) = json.loads(cluster.check_command("channel list --json --dir node"))
-    cluster.run_command(f"channel open --dir node --peer-id {channel['peer_id']} --amount-sat {AMOUNT_SAT}")
-    require_true(wait_until(lambda: len(cluster.call_ledger("getrawmempool")) == 2), "expected 2 mempool transactions")
+    cluster.try_command(f"wallet withdraw --dir node --approval {approval}")
+    (channel,) = json.loads(cluster.run_command("channel list --json --dir node"))
+    cluster.try_command(f"channel open --dir node --peer-id {channel['peer_id']} --amount-sat {AMOUNT_SAT}")
+    require_true(retry_until(lambda: len(cluster.call_ledger("getrawmempool")) == 2), "expected 2 mempool transactions")
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     if is_control:
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 12, "estimate_sat_per_vb": 12})
-    freeze_devices(cluster, DEVICE_INDEXES)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    status = mine_until_exit(cluster, "sweep", 600)
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    status = cluster.mine_until_exit("sweep", 600)
     wallet_sat, withdrawn_sat, paid_sat = map(cluster.get_balance, (cluster.wallet_address, RECIPIENT, DESTINATION))
     return (
         (status, wallet_sat, withdrawn_sat) == (0, 0, AMOUNT_SAT)

@@ -5,7 +5,8 @@ With --control the allowance table is not moved.
 
 import re
 
-from deployment import Peers, run_check, wait_until
+from deployment import retry_until, run_check
+from sim_peers import Peers
 
 AMOUNT_SAT = 100_000
 
@@ -15,26 +16,27 @@ def check_repeated_payment(cluster, is_control):
     peers = Peers(cluster, 2)
     incoming, outgoing = peers.open_channels([(0, 1_000_000, 0), (1, 1_000_000, 500_000)])
     command = peers.build_pay_command(outgoing, peers.create_invoice(incoming, outgoing), AMOUNT_SAT)
-    cluster.require_success(command)
-    assert wait_until(lambda: peers.get_snapshot(outgoing)["is_idle"])
+    cluster.run_command(command)
+    assert retry_until(lambda: peers.get_snapshot(outgoing)["is_idle"])
 
     cluster.stop_processes(["node"])
     identity_path = cluster.add_coordinator("node2", "node")
-    cluster.require_success("setup inherit-node-id --dir node2 --from node")
-    cluster.set_node_ports("node2", 0)
-    cluster.amend_settings(f"node-key {identity_path}")
+    cluster.run_command("setup inherit-node-id --dir node2 --from node")
+    cluster.peer_addresses["node2"] = cluster.peer_addresses["node"]
+    cluster.assign_node_ports("node2")
+    cluster.submit_act(f"node-key {identity_path}")
     cluster.start_participants(["node2"])
     assert cluster.wait_until_healthy()
     if not is_control:
-        slot = re.findall(r"\d+", cluster.require_success("channel reserve --dir node2"))[-1]
-        cluster.amend_settings(f"limits allowance_slot={slot}")
+        slot = re.findall(r"\d+", cluster.run_command("channel reserve --dir node2"))[-1]
+        cluster.submit_act(f"limits allowance_slot={slot}")
     cluster.stop_processes(["node2"])
-    assert wait_until(lambda: outgoing not in peers.usable)
+    assert retry_until(lambda: outgoing not in peers.usable)
     cluster.start_participants(["node2"])
-    assert cluster.wait_until_healthy() and wait_until(lambda: outgoing in peers.usable)
+    assert cluster.wait_until_healthy() and retry_until(lambda: outgoing in peers.usable)
 
-    status = cluster.run_command(command.replace("--dir node", "--dir node2")).status
-    assert wait_until(lambda: peers.get_snapshot(outgoing)["is_idle"])
+    status = cluster.run_logged(command.replace("--dir node", "--dir node2")).status
+    assert retry_until(lambda: peers.get_snapshot(outgoing)["is_idle"])
     paid_sat = 500_000 - peers.get_snapshot(outgoing)["node_msat"] // 1000
     is_correct = (status, paid_sat) == (0, AMOUNT_SAT)
     return is_correct, f"status 0, and {AMOUNT_SAT} sat paid", f"status {status}, and {paid_sat} sat paid"

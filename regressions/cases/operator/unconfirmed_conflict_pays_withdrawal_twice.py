@@ -12,7 +12,7 @@ AMOUNT_SAT = 700_000
 
 def check_withdrawal(cluster, is_control):
     def run_withdrawal(path):
-        return cluster.run_command(f"wallet withdraw --dir node --approval {path}")
+        return cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
 
     cluster.start_funded(wallet_outputs=(1_100_000, 1_000_000))
     act = f"withdrawal --address {DESTINATION} --amount-sat {AMOUNT_SAT}"
@@ -27,14 +27,14 @@ def check_withdrawal(cluster, is_control):
     other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 500000")
     assert run_withdrawal(other_path).status == 0
     if is_control:
-        cluster.mine_blocks(3)
+        cluster.generate_blocks(3)
 
     result = run_withdrawal(path)
     if result.status == 1:
         assert run_withdrawal(cluster.approve_act(act)).status == 0
     if not is_control:
         cluster.call_ledger("simminetransactions", [transaction])
-    cluster.mine_blocks(3)
+    cluster.generate_blocks(3)
     paid_sat = cluster.get_balance(DESTINATION)
     return (
         paid_sat == AMOUNT_SAT,

@@ -10,21 +10,11 @@ import signal
 import sys
 import time
 
-from operator_harness import (
-    approve_plan,
-    freeze_devices,
-    mine_until_exit,
-    select_old_release,
-)
-from rotation_harness import (
-    BINARY_DIRECTORY,
-    DESTINATION,
-    Cluster,
-    Peers,
-    require_true,
-    run_scenario,
-    wait_until,
-)
+from checks import require_true
+from deployment import BINARY_DIRECTORY, DESTINATION, Deployment, retry_until
+from operator_harness import approve_plan, select_old_release
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 IS_UPGRADE = "--upgrade" in sys.argv
 DEVICE_INDEXES = (0, 1, 2)
@@ -35,10 +25,10 @@ LIMITS = "max_slot_count = 17000\n"
 
 
 def check_recovery(cluster, is_control):
-    (select_old_release if IS_UPGRADE else Cluster.set_up)(cluster, slot_pool_size=4, limits=LIMITS)
+    (select_old_release if IS_UPGRADE else Deployment.set_up)(cluster, slot_pool_size=4, limits=LIMITS)
     for name in DEVICES:
-        cluster.check_command(f"setup backup --dir {name} --output {name}.backup")
-        shutil.copytree(cluster.root / name, cluster.root / f"{name}.old")
+        cluster.run_command(f"setup backup --dir {name} --output {name}.backup")
+        shutil.copytree(cluster.directory / name, cluster.directory / f"{name}.old")
     cluster.start_all()
     time.sleep(3)
     peers = Peers(cluster, 2, "--anchors" * IS_UPGRADE)
@@ -46,34 +36,34 @@ def check_recovery(cluster, is_control):
     initial_sat = cluster.sum_accounts_sat()
     for name in ["node", "watchtower", *cluster.voters]:
         cluster.stop_process(name)
-        shutil.rmtree(cluster.root / name)
+        shutil.rmtree(cluster.directory / name)
     for channel in channels:
         peers.send_action(channel, bytes([4, 0]))
 
     def is_closed():
-        return cluster.mine_blocks(1) or all(map(peers.is_funding_spent, channels))
+        return cluster.generate_blocks(1) or all(map(peers.is_funding_spent, channels))
 
-    require_true(wait_until(is_closed, 20, 0.5), "the peers did not close")
+    require_true(retry_until(is_closed, 20, 0.5), "the peers did not close")
     for name in DEVICES:
         if IS_UPGRADE or is_control:
-            cluster.check_command(f"setup restore --dir {name} --backup {name}.backup")
+            cluster.run_command(f"setup restore --dir {name} --backup {name}.backup")
         else:
-            (cluster.root / f"{name}.old").rename(cluster.root / name)
+            (cluster.directory / f"{name}.old").rename(cluster.directory / name)
 
     if IS_UPGRADE and not is_control:
         for name in DEVICES:
-            cluster.start_voter(name)
-        freeze_devices(cluster, DEVICE_INDEXES, "old-rescue")
+            cluster.start_participant(name)
+        cluster.freeze_devices(DEVICE_INDEXES, "old-rescue")
         for name in DEVICES:
             cluster.stop_process(name, signal.SIGTERM)
         time.sleep(1)
     cluster.binary_directory = BINARY_DIRECTORY
     for name in DEVICES:
-        cluster.start_voter(name)
-    freeze_devices(cluster, DEVICE_INDEXES)
+        cluster.start_participant(name)
+    cluster.freeze_devices(DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
-    require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
+    cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    require_true(cluster.mine_until_exit("sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + CHANNEL_BALANCES_SAT - cluster.get_balance(DESTINATION)
     return (
         missing_sat <= MAX_FEE_SAT,

@@ -7,7 +7,9 @@ started. The next peer then claims the forwards on the ledger, and the feerate r
 
 import sys
 
-from deployment import VOTERS, Peers, log, run_check, wait_until
+from case_result import print_log
+from deployment import BINARY_DIRECTORY, VOTERS, retry_until, run_check
+from sim_peers import Peers
 
 IS_UPGRADE = "--upgrade" in sys.argv
 FORWARDS_SAT = [400_000, 900_000]
@@ -17,9 +19,7 @@ MAX_FEE_SAT = 300_000
 
 
 def sum_balances_sat(cluster):
-    return sum(
-        int(cluster.require_success(f"wallet balance --dir operator {option}")) for option in ("", "--fee-reserve")
-    )
+    return sum(int(cluster.run_command(f"wallet balance --dir operator {option}")) for option in ("", "--fee-reserve"))
 
 
 def check_upgrade(cluster, is_control):
@@ -27,22 +27,24 @@ def check_upgrade(cluster, is_control):
     initial_sat = sum_balances_sat(cluster)
     peers = Peers(cluster, 2)
     incoming, outgoing = peers.open_channels([(0, 5_000_000, 0), (1, 5_000_000, PUSH_SAT)])
-    payment_ids = [peers.hold_forward(incoming, outgoing, sat, expiry_blocks=40) for sat in FORWARDS_SAT]
+    payment_ids = [
+        peers.hold_forward(incoming, outgoing, sat, expiry_height=cluster.get_height() + 40) for sat in FORWARDS_SAT
+    ]
     incoming_expiry = cluster.get_height() + 90
-    assert wait_until(lambda: all(peers.get_snapshot(channel)["is_idle"] for channel in (incoming, outgoing)))
+    assert retry_until(lambda: all(peers.get_snapshot(channel)["is_idle"] for channel in (incoming, outgoing)))
 
     cluster.stop_processes(["node", *cluster.watchtowers, *VOTERS])
-    cluster.binaries = cluster.new_binaries
+    cluster.binary_directory = BINARY_DIRECTORY
     cluster.start_participants(VOTERS + cluster.watchtowers)
     if "--at-once" not in sys.argv:
         cluster.start_participants(["node"])
         for _ in range(12):
-            if wait_until(lambda: cluster.get_status()["fee_reserve"]["missing_budget_count"] == 0, 2):
+            if retry_until(lambda: cluster.get_status()["fee_reserve"]["missing_budget_count"] == 0, 2):
                 break
-            cluster.mine_blocks(1)
+            cluster.generate_blocks(1)
         else:
             return False, "each forward gets its budgets", cluster.get_status()["problems"]
-        log(cluster.require_success("status --dir node"))
+        print_log(cluster.run_command("status --dir node"))
     if not is_control:
         cluster.stop_processes(["node"])
     peers.set_offline(1)
@@ -50,15 +52,15 @@ def check_upgrade(cluster, is_control):
         peers.resolve_htlc(outgoing, payment_id)
     peers.broadcast_commitment(outgoing)
     mine_claims(cluster, peers, outgoing, cluster.get_height() + 6)
-    cluster.mine_blocks(incoming_expiry - 20 - cluster.get_height())
+    cluster.generate_blocks(incoming_expiry - 20 - cluster.get_height())
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 50, "estimate_sat_per_vb": 50})
     mine_claims(cluster, peers, incoming, incoming_expiry + 3)
     if is_control:
-        cluster.run_command("channel close --dir node --all --force")
+        cluster.run_logged("channel close --dir node --all --force")
     expected_sat = initial_sat + PUSH_SAT
     for _ in range(12):
         cluster.call_ledger("simmine", 30)
-        if wait_until(lambda: sum_balances_sat(cluster) >= expected_sat - MAX_FEE_SAT, 1):
+        if retry_until(lambda: sum_balances_sat(cluster) >= expected_sat - MAX_FEE_SAT, 1):
             break
     missing_sat = expected_sat - sum_balances_sat(cluster)
     # A gain means that the next peer has not claimed a forward, which could hide the loss of the other.
@@ -69,8 +71,8 @@ def mine_claims(cluster, peers, channel, last_height):
     """Mines to `last_height`. At each block the peer of `channel` claims what it can, and a watchtower acts."""
     while cluster.get_height() < last_height:
         peers.claim_htlcs(channel)
-        cluster.mine_blocks(1, 0.1)
-        wait_until(lambda: is_watchtower_current(cluster), 10)
+        cluster.generate_blocks(1, 1, 0.1)
+        retry_until(lambda: is_watchtower_current(cluster), 10)
 
 
 def is_watchtower_current(cluster):

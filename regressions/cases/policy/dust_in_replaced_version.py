@@ -8,9 +8,10 @@ The control settles the first group in the first version.
 
 import os
 
+from case_result import IS_CONTROL, run_check
 from gateway_channel import GatewayChannel
 from peer import NODE, PEER, build_addition, build_fulfillment
-from policy_harness import IS_CONTROL, build_route_change, capture_refusal, run_check, run_gateway_cluster
+from policy_harness import build_route_change, capture_refusal, run_gateway_cluster
 from taproot import build_taproot_script
 
 BALANCE_SAT, DUST_LIMIT_SAT, HTLC_COUNT = 500_000, 1_000, 25

@@ -5,9 +5,10 @@ The amendment precedes the channels. With --control it raises the limit by 1 sat
 
 import os
 
+from case_result import IS_CONTROL, run_check
 from gateway_channel import GatewayChannel
 from peer import PEER, build_addition
-from policy_harness import IS_CONTROL, build_route_change, capture_refusal, run_check, run_gateway_cluster
+from policy_harness import build_route_change, capture_refusal, run_gateway_cluster
 
 AMOUNT_MSAT = 50_000_000
 

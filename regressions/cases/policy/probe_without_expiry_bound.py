@@ -6,9 +6,10 @@ largest `cltv_expiry`, and the peer broadcasts its commitment.
 The control offers probes that expire in 200 blocks.
 """
 
+from case_result import IS_CONTROL, run_check
 from gateway_channel import GatewayChannel
 from peer import NODE, PEER
-from policy_harness import IS_CONTROL, capture_refusal, run_check, run_gateway_cluster
+from policy_harness import capture_refusal, run_gateway_cluster
 
 PROBE_MSAT, MAX_CLTV_EXPIRY = 1_000_000, 499_999_999
 PROBE_PAYMENT_HASH = b"lnquorum probe without preimage."

@@ -10,16 +10,10 @@ The control names the wallet as the counterparty's script in both calls.
 import os
 import struct
 
+from case_result import IS_CONTROL, run_check
 from gateway_channel import GatewayChannel
 from peer import KEY_NAMES, NODE, PEER, PEER_SCRIPT, ZERO_FEE_CONFIG, FundingSpend, build_addition, build_fulfillment
-from policy_harness import (
-    IS_CONTROL,
-    build_route_change,
-    capture_refusal,
-    get_balance_sat,
-    run_check,
-    run_gateway_cluster,
-)
+from policy_harness import build_route_change, capture_refusal, get_balance_sat, run_gateway_cluster
 from taproot import FundingKey
 
 FUNDING_SAT, CHANGE_SAT, FEE_SAT, FORWARD_COUNT = 8_000_000, 99_000, 1_000, 5

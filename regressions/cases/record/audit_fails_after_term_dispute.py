@@ -4,29 +4,27 @@ is honest."""
 import json
 import time
 
-from proxied_deployment import (
-    Cluster,
-    Peers,
-    require_value,
-    run_test,
-)
+from checks import require_true
+from proxied_deployment import ProxiedDeployment, run_test
+from sim_peers import Peers
 
 
 def check_audit(is_control):
-    cluster = Cluster()
+    cluster = ProxiedDeployment()
     cluster.simulated_voters = {"device0": 0}
     cluster.start_all()
     peers = Peers(cluster, 2)
     incoming, outgoing = peers.open_channels([(peer, 2_000_000, 1_000_000) for peer in range(2)])
-    with open(cluster.root + "/device0.behavior", "w") as file:
+    with open(cluster.directory / "device0.behavior", "w") as file:
         json.dump(None if is_control else "wrong_point", file)
     time.sleep(0.5)
     for _ in range(40):
-        require_value(
-            peers.wait_outcome(peers.send_forward(incoming, outgoing, 15_000_000)) == "fulfilled", "a fulfilled forward"
+        require_true(
+            peers.wait_for_outcome(peers.send_forward_msat(incoming, outgoing, 15_000_000)) == "fulfilled",
+            "a fulfilled forward",
         )
     time.sleep(1)
-    result = cluster.run_command("audit --json --colluders all " + " ".join(f"--dir {name}" for name in cluster.voters))
+    result = cluster.try_command("audit --json --colluders all " + " ".join(f"--dir {name}" for name in cluster.voters))
     findings = json.loads(result.stdout)["findings"]
     return (
         result.status == 0,

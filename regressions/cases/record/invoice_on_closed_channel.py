@@ -10,16 +10,11 @@ import time
 import coincurve
 
 import wire_channel
-from checks import CheckError
-from cluster import Cluster as InteropCluster
+from case_result import print_log
+from checks import CheckError, require_true
+from deployment import retry_until
 from peer import NODE, PEER, PEER_SCRIPT
-from proxied_deployment import (
-    Cluster,
-    log_message,
-    require_value,
-    run_test,
-    wait_until,
-)
+from proxied_deployment import ProxiedDeployment, run_test
 from taproot import (
     ORDER,
     add_points,
@@ -39,23 +34,6 @@ from wire_htlcs import get_removal, process_messages, send_part
 INVOICE_MSAT = 900_000_000
 # The node sends no channel_reestablish for a channel that it knows to be closed.
 wire_channel.TIMEOUT_S = 20
-
-
-class InteropAdapter(InteropCluster):
-    """The part of interop's Cluster that WireChannel uses."""
-
-    def __init__(self, cluster):
-        self.cluster, self.uses_anchors, self.node_id = cluster, False, bytes.fromhex(cluster.node_id)
-
-    @property
-    def config(self):
-        return {
-            "ledger": {"url": self.cluster.url},
-            "node": {"peer_listen": f"127.0.0.1:{self.cluster.peer_ports[self.cluster.active_node]}"},
-        }
-
-    def mine_blocks(self, block_count):
-        self.cluster.mine_blocks(block_count)
 
 
 def build_delayed_sweep(peer, commitment):
@@ -97,25 +75,24 @@ def build_delayed_sweep(peer, commitment):
 
 
 def check_invoice(is_control):
-    cluster = Cluster()
+    cluster = ProxiedDeployment()
     cluster.start_all()
-    adapter = InteropAdapter(cluster)
-    channel = wire_channel.WireChannel(adapter)
+    channel = wire_channel.WireChannel(cluster)
     channel.open_channel()
 
     def get_phase():
-        return cluster.list_channels()[0]["phase"]
+        return cluster.try_node_call("list_channels")["Ok"][0]["phase"]
 
-    require_value(wait_until(lambda: get_phase() == "ready"), "a ready channel")
+    require_true(retry_until(lambda: get_phase() == "ready"), "a ready channel")
     commitment = channel.peer.build_commitment(PEER, 0)[0]
-    adapter.broadcast_with_anchor_spend(channel.peer.signed_commitments[0], commitment.compute_txid())
-    cluster.mine_blocks(150)
-    adapter.broadcast_transaction(build_delayed_sweep(channel.peer, commitment))
+    cluster.broadcast_with_anchor_spend(channel.peer.signed_commitments[0], commitment.compute_txid())
+    cluster.generate_blocks(150)
+    cluster.broadcast_transaction(build_delayed_sweep(channel.peer, commitment))
     for _ in range(20):
-        cluster.mine_blocks(20)
+        cluster.generate_blocks(20)
         time.sleep(0.1)
-    require_value(
-        wait_until(
+    require_true(
+        retry_until(
             lambda: (
                 get_phase() == "closed"
                 and all(voter["ledger_height"] == cluster.height for voter in cluster.get_status()["voters"])
@@ -124,28 +101,29 @@ def check_invoice(is_control):
         ),
         "a closed channel",
     )
-    require_value(cluster.wait_healthy(), "a healthy cluster")
+    require_true(cluster.wait_until_all_healthy(), "a healthy cluster")
     time.sleep(3)
-    log_message("the peer has swept", cluster.call_ledger("simgetbalance", PEER_SCRIPT.hex()), "sat")
+    print_log("the peer has swept", cluster.call_ledger("simgetbalance", PEER_SCRIPT.hex()), "sat")
     name = "node" if is_control else "standby"
     # Each ledger call takes 40 ms, which is less than the transfer of a full block.
     cluster.stop_process("node", signal.SIGTERM)
     cluster.set_link(name, "ledger", 0.02)
     cluster.start_participant(name)
-    require_value(
-        wait_until(lambda: cluster.call_node("get_info")["Ok"]["htlc_refusal"] is None, 90), "a node that accepts HTLCs"
+    require_true(
+        retry_until(lambda: cluster.try_node_call("get_info")["Ok"]["htlc_refusal"] is None, 90),
+        "a node that accepts HTLCs",
     )
     payment_hash = bytes.fromhex(
-        json.loads(cluster.run_checked(f"invoice --dir {name} --amount-msat {INVOICE_MSAT}"))["payment_hash"]
+        json.loads(cluster.run_command(f"invoice --dir {name} --amount-msat {INVOICE_MSAT}"))["payment_hash"]
     )
-    log_message("phase:", get_phase())
+    print_log("phase:", get_phase())
     try:
         channel.reestablish_channel()
         send_part(channel, payment_hash, INVOICE_MSAT, cluster.height + 200)
         channel.commit_updates()
-        wait_until(lambda: process_messages(channel, 0.1) or get_removal(channel, 0), 20)
+        retry_until(lambda: process_messages(channel, 0.1) or get_removal(channel, 0), 20)
     except (CheckError, OSError) as error:
-        log_message("refused:", error)
+        print_log("refused:", error)
     preimages = [update["fulfill"]["preimage"] for update in channel.peer.parties[NODE].updates if "fulfill" in update]
     is_revealed = payment_hash in map(hash_bytes, preimages)
     return (

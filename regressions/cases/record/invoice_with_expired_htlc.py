@@ -9,14 +9,11 @@ import json
 import threading
 import time
 
-from proxied_deployment import (
-    Cluster,
-    Peers,
-    log_message,
-    require_value,
-    run_test,
-    wait_until,
-)
+from case_result import print_log
+from checks import require_true
+from deployment import retry_until
+from proxied_deployment import ProxiedDeployment, run_test
+from sim_peers import Peers
 
 TIP_AGE_S = 10 * 3600
 
@@ -50,7 +47,7 @@ class LedgerHandler(http.server.BaseHTTPRequestHandler):
 
 
 def check_invoice(is_control):
-    cluster = Cluster()
+    cluster = ProxiedDeployment()
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), LedgerHandler)
     server.ledger_port, server.frozen_tip = cluster.ports["ledger"], None
     threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -62,21 +59,21 @@ def check_invoice(is_control):
         tip = cluster.call_ledger("getblockchaininfo")
         server.frozen_tip = dict(tip, time=tip["time"] - TIP_AGE_S)
     time.sleep(1)
-    cluster.mine_blocks(60)
-    require_value(
-        wait_until(lambda: all(voter["ledger_height"] == cluster.height for voter in cluster.get_status()["voters"])),
+    cluster.generate_blocks(60)
+    require_true(
+        retry_until(lambda: all(voter["ledger_height"] == cluster.height for voter in cluster.get_status()["voters"])),
         "current voters",
     )
     time.sleep(12)
-    info = cluster.call_node("get_info")["Ok"]
-    log_message("ledger height", cluster.height, "node height", info["height"], "htlc_refusal", info["htlc_refusal"])
-    result = cluster.run_command("invoice --dir node --amount-msat 900000000")
+    info = cluster.try_node_call("get_info")["Ok"]
+    print_log("ledger height", cluster.height, "node height", info["height"], "htlc_refusal", info["htlc_refusal"])
+    result = cluster.try_command("invoice --dir node --amount-msat 900000000")
     if result.status == 1:
         return True, "expected no preimage; got no invoice"
-    outcome = peers.wait_outcome(
+    outcome = peers.wait_for_outcome(
         peers.send_invoice_part(channel, json.loads(result.stdout)["payment_hash"], 900_000_000, distance=-35)
     )
-    require_value(not str(outcome).startswith("not offered"), outcome)
+    require_true(not str(outcome).startswith("not offered"), outcome)
     return outcome != "fulfilled", f"expected no preimage for an HTLC that expired 35 blocks ago; got outcome {outcome}"
 
 

@@ -4,48 +4,46 @@ on that channel must fail back, and the channel must be `closed`. --control: onl
 import signal
 import time
 
-from proxied_deployment import (
-    HOLD,
-    Cluster,
-    Peers,
-    require_value,
-    run_test,
-    wait_until,
-)
+from checks import require_true
+from deployment import retry_until
+from proxied_deployment import ProxiedDeployment, run_test
+from sim_peers import HOLD, Peers
 
 
 def check_fail_back(is_control):
-    cluster = Cluster()
+    cluster = ProxiedDeployment()
     cluster.start_all()
     peers = Peers(cluster, 2)
     incoming, outgoing = peers.open_channels([(peer, 2_000_000, 1_000_000) for peer in range(2)])
-    payment_id = peers.send_forward(incoming, outgoing, 50_000_000, HOLD, distance=400)
-    require_value(peers.wait_offered(payment_id), "the forward is offered")
+    payment_id = peers.send_forward_msat(incoming, outgoing, 50_000_000, HOLD, distance=400)
+    require_true(peers.wait_until_offered(payment_id), "the forward is offered")
     time.sleep(2)
     cluster.stop_process("node", signal.SIGTERM)
     peers.broadcast_commitment(outgoing, 2)
     time.sleep(1)
-    cluster.mine_blocks(1)
-    require_value(
-        wait_until(lambda: any(cluster.search_log(name, "broadcast a claim") for name in cluster.watchtowers)),
+    cluster.generate_blocks(1)
+    require_true(
+        retry_until(lambda: any(cluster.search_log(name, "broadcast a claim") for name in cluster.watchtowers)),
         "a watchtower's penalty",
     )
-    cluster.mine_blocks(10, 0.3)
-    cluster.mine_blocks(50 if is_control else 110)
+    cluster.generate_blocks(10, 1, 0.3)
+    cluster.generate_blocks(50 if is_control else 110)
     time.sleep(3)
     cluster.start_participant("node")
 
     def get_result():
         return peers.outcomes.get(payment_id), next(
-            channel["phase"] for channel in cluster.list_channels() if channel["channel_id"] == outgoing.hex()
+            channel["phase"]
+            for channel in cluster.try_node_call("list_channels")["Ok"]
+            if channel["channel_id"] == outgoing.hex()
         )
 
-    require_value(wait_until(lambda: incoming in peers.usable, 60), "the incoming channel is reestablished")
+    require_true(retry_until(lambda: incoming in peers.usable, 60), "the incoming channel is reestablished")
     expected = ("failed", "closed")
     for _ in range(20):
-        if wait_until(lambda: get_result() == expected, 3.5):
+        if retry_until(lambda: get_result() == expected, 3.5):
             break
-        cluster.mine_blocks(1)
+        cluster.generate_blocks(1)
     return get_result() == expected, f"expected (incoming HTLC, breached channel) = {expected}; got {get_result()}"
 
 

@@ -3,7 +3,10 @@
 In the control the voters abort before the replacement has received that file.
 """
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 
 def check_erasure(cluster, is_control):
@@ -13,13 +16,13 @@ def check_erasure(cluster, is_control):
     rotation = Rotation(cluster, ["device4"], has_relay=False)
     rotation.generate_keys()
     rotation.start_step("drain", "node")
-    require_true(wait_until((rotation.get_exchange_directory("node") / "node.drain").exists, 60), "no node.drain")
-    path, link_path = cluster.root / "device4/data/inherited.bin", cluster.root / "inherited.link"
+    require_true(retry_until((rotation.get_exchange_directory("node") / "node.drain").exists, 60), "no node.drain")
+    path, link_path = cluster.directory / "device4/data/inherited.bin", cluster.directory / "inherited.link"
     if not is_control:
         # Without --wait, each run ends at the first missing file, so no voter reaches its vote.
         for name in [*(name for name in cluster.voters if name != "device4"), "device4"] * 2:
             if not path.exists():
-                cluster.run_command(f"rotation switch --dir {name} {rotation.format_exchange(name)}")
+                cluster.try_command(f"rotation switch --dir {name} {rotation.format_exchange(name)}")
         require_true(path.exists() and any(path.read_bytes()), "the replacement has no inherited.bin")
         link_path.hardlink_to(path)
     rotation.wait_for_steps([rotation.start_step("abort", name) for name in cluster.voters])

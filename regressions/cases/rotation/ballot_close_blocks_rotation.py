@@ -3,7 +3,10 @@
 import signal
 import time
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 CONFIRMATION_COUNT = 1200
 
@@ -30,22 +33,22 @@ def check_rotation_after_ballot(cluster, is_control):
     time.sleep(2)
 
     # The held HTLC expires, so the watchtower closes the channel.
-    cluster.mine_blocks(36, 4)
+    cluster.generate_blocks(36, 4)
 
     def is_closed():
-        return cluster.mine_blocks(1) or peers.is_funding_spent(closed)
+        return cluster.generate_blocks(1) or peers.is_funding_spent(closed)
 
-    require_true(wait_until(is_closed, 40, 2), "the watchtower did not close the channel")
-    cluster.start_node()
+    require_true(retry_until(is_closed, 40, 2), "the watchtower did not close the channel")
+    cluster.start_participant("node")
     require_true(cluster.wait_until_ready(), "the node did not restart")
-    cluster.mine_blocks(20, 2)
-    cluster.mine_blocks(CONFIRMATION_COUNT, 25)
+    cluster.generate_blocks(20, 2)
+    cluster.generate_blocks(CONFIRMATION_COUNT, 25)
     cluster.wait_until_resolved(cluster.voters[:3])
 
     def list_phases():
-        return {channel["channel_id"]: channel["phase"] for channel in cluster.call_node("list_channels")["Ok"]}
+        return {channel["channel_id"]: channel["phase"] for channel in cluster.try_node_call("list_channels")["Ok"]}
 
-    require_true(wait_until(lambda: list_phases()[closed.hex()] == "closed", 60), "the channel did not close")
+    require_true(retry_until(lambda: list_phases()[closed.hex()] == "closed", 60), "the channel did not close")
 
     rotation = Rotation(cluster, ["device4"])
     rotation.generate_keys()

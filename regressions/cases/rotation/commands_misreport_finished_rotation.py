@@ -12,19 +12,19 @@ from rotation_harness import Rotation, run_scenario
 def check_commands(cluster, is_control):
     cluster.set_up()
     cluster.start_all()
-    shutil.copytree(cluster.root / "operator", cluster.root / "outdated")
+    shutil.copytree(cluster.directory / "operator", cluster.directory / "outdated")
     rotation = Rotation(cluster, has_relay=False).run_all_steps()
     cluster.wait_until_ready()
 
     def read_files():
-        paths = [*rotation.get_exchange_directory("shared").iterdir(), *(cluster.root / "device0").glob("*.bin")]
+        paths = [*rotation.get_exchange_directory("shared").iterdir(), *(cluster.directory / "device0").glob("*.bin")]
         return {path: path.read_bytes() for path in paths if path.is_file()}
 
     files = read_files()
     steps = (
         [("switch", "device0")] if is_control else [("roster", "device0"), ("keygen", "device0"), ("roster", "node")]
     )
-    statuses = [cluster.run_command(rotation.format_step(*step))[0] for step in steps]
+    statuses = [cluster.try_command(rotation.format_step(*step))[0] for step in steps]
     problems = cluster.get_status("operator" if is_control else "outdated")["problems"]
     is_reported = [problem["code"] for problem in problems] == ["outdated_manifest"]
     return (

@@ -9,7 +9,7 @@ def check_drain_exits(cluster, is_control):
     rotation = Rotation(cluster, ["device0"])
     rotation.generate_keys()
     if not is_control:
-        cluster.check_command(rotation.format_step("keygen", "device3").replace(rotation.replace_option, ""))
+        cluster.run_command(rotation.format_step("keygen", "device3").replace(rotation.replace_option, ""))
     rotation.prepare_switch()
     drain_name = rotation.start_step("drain", "node")
     status = cluster.wait_for_exit(drain_name, 60)

@@ -2,7 +2,10 @@
 
 import time
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 DRAIN_TIMEOUT_S, WAIT_S = 10, 90
 
@@ -13,7 +16,7 @@ def check_drain_timeout(cluster, is_control):
     peers = Peers(cluster, 4, "--no-close-on-error")
     all_channels = peers.open_channels(range(4))
     channels, other_channels = all_channels[:2], all_channels[2:]
-    behavior_path = cluster.root / "behavior.json"
+    behavior_path = cluster.directory / "behavior.json"
 
     def set_behavior(behavior):
         return behavior_path.write_text("null" if is_control else behavior)
@@ -21,8 +24,8 @@ def check_drain_timeout(cluster, is_control):
     # device4 reports a wrong term of group {2, 3, 4} while the two other members are down, and then votes for it.
     set_behavior('"wrong_point"')
     cluster.stop_process("device4")
-    cluster.start_process("device4", "sim-voter --dir device4 --behavior-file behavior.json")
-    require_true(wait_until(lambda: cluster.read_log("device4").count("caught up") == 2), "device4 did not start")
+    cluster.spawn_process("device4", "sim-voter --dir device4 --behavior-file behavior.json")
+    require_true(retry_until(lambda: cluster.read_log("device4").count("caught up") == 2), "device4 did not start")
     for name in ("device2", "device3"):
         cluster.stop_process(name)
     for _ in range(6):
@@ -36,12 +39,12 @@ def check_drain_timeout(cluster, is_control):
     # The peers close both channels, one of which has a step that the other devices will refuse.
     for channel in channels:
         peers.send_action(channel, bytes([4, 0]))
-    require_true(wait_until(lambda: len(peers.transactions) == 2), f"the peers did not close: {peers.errors}")
-    cluster.mine_blocks(6)
+    require_true(retry_until(lambda: len(peers.transactions) == 2), f"the peers did not close: {peers.errors}")
+    cluster.generate_blocks(6)
     for name in ("device2", "device3"):
-        cluster.start_voter(name)
+        cluster.start_participant(name)
     time.sleep(4)
-    cluster.mine_blocks(300, 25)
+    cluster.generate_blocks(300, 25)
     cluster.wait_until_resolved(cluster.voters[:3], 2)
     require_true(peers.wait_for_forward(*other_channels) == "fulfilled", "no forward before the rotation")
 
@@ -52,7 +55,7 @@ def check_drain_timeout(cluster, is_control):
     def list_statuses():
         return {cluster.processes[name].poll() for name in names}
 
-    wait_until(lambda: any(list_statuses()) or None not in list_statuses(), WAIT_S)
+    retry_until(lambda: any(list_statuses()) or None not in list_statuses(), WAIT_S)
     statuses, last_lines = list_statuses(), [cluster.read_last_line(name) for name in (names[0], names[-1])]
     outcome = peers.wait_for_forward(*other_channels, timeout_s=60) if statuses == {0} else None
     expected = f"the rotation completes within {WAIT_S} s, and the node forwards"

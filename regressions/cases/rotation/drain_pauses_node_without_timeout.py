@@ -6,7 +6,10 @@ In the control the clock keeps its rate, and the voters switch.
 
 import subprocess
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 PAUSE_TIMEOUT_S, CLOCK_RATE = 300, 60
 SOURCE = f"""#define _GNU_SOURCE
@@ -26,7 +29,7 @@ int clock_gettime(clockid_t id, struct timespec *time) {{
 
 
 def check_timeout(cluster, is_control):
-    library, marker = cluster.root / "clock.so", cluster.root / "fast-clock"
+    library, marker = cluster.directory / "clock.so", cluster.directory / "fast-clock"
     command = ["cc", "-shared", "-fPIC", f'-DMARKER="{marker}"', "-xc", "-", "-o", library]
     subprocess.run(command, input=SOURCE, text=True, check=True)
     cluster.set_up(slot_pool_size=4)
@@ -36,7 +39,7 @@ def check_timeout(cluster, is_control):
     rotation = Rotation(cluster, has_relay=False)
     rotation.generate_keys()
     name = rotation.start_step("drain", "node", prefix=("env", f"LD_PRELOAD={library}"))
-    require_true(wait_until(lambda: "Waiting for manifest.bin" in cluster.read_log(name), 60), "no drain")
+    require_true(retry_until(lambda: "Waiting for manifest.bin" in cluster.read_log(name), 60), "no drain")
     if is_control:
         rotation.wait_for_steps(rotation.prepare_switch())
     else:

@@ -1,6 +1,8 @@
 """`rotation drain --wait` must exit, and the node resume, once `rotation switch` has refused the seals."""
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario
+from checks import require_true
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 
 def check_drain_exits(cluster, is_control):
@@ -12,7 +14,7 @@ def check_drain_exits(cluster, is_control):
     rotation.generate_keys()
     if not is_control:
         # The seals then differ in `--replace`.
-        cluster.check_command(rotation.format_step("keygen", "device3", "--replace witness1"))
+        cluster.run_command(rotation.format_step("keygen", "device3", "--replace witness1"))
     names = rotation.prepare_switch()
     drain_name = rotation.start_step("drain", "node")
     require_true(cluster.wait_for_exit(names[0]) == int(not is_control), cluster.read_last_line(names[0]))

@@ -3,7 +3,10 @@
 import signal
 import time
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 CONFIRMATION_COUNT = 600
 
@@ -23,15 +26,15 @@ def check_replacement_of_lost_device(cluster, is_control):
     time.sleep(0.4)
     cluster.stop_process("device4")
     time.sleep(2)
-    cluster.check_command(f"channel close --dir node --force {closed.hex()}")
-    cluster.mine_blocks(CONFIRMATION_COUNT, 25)
+    cluster.run_command(f"channel close --dir node --force {closed.hex()}")
+    cluster.generate_blocks(CONFIRMATION_COUNT, 25)
     require_true(peers.is_funding_spent(closed), "the close did not confirm")
     cluster.wait_until_resolved(cluster.voters[:4])
 
     rotation = Rotation(cluster, ["device4"])
     rotation.generate_keys()
     names = [*rotation.prepare_switch(), rotation.start_step("drain", "node", "--timeout-s 20")]
-    name = wait_until(lambda: next((name for name in names if cluster.processes[name].poll() is not None), None), 60)
+    name = retry_until(lambda: next((name for name in names if cluster.processes[name].poll() is not None), None), 60)
     status = name and cluster.wait_for_exit(name)
     expected = f"the rotation completes after {CONFIRMATION_COUNT} confirmations of the close"
     return status == 0, expected, f"{name} exited with {status}, {cluster.read_last_line(name or names[-1])}"

@@ -6,7 +6,11 @@
 
 import sys
 
-from rotation_harness import Peers, print_log, require_true, run_scenario, wait_until
+from case_result import print_log
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 
 def check_forward(cluster, is_control):
@@ -21,9 +25,9 @@ def check_forward(cluster, is_control):
     stopped_ledger_url = cluster.ledger_url if is_control else f"http://{cluster.allocate_address()}"
     for name in ["witness0", "witness1"] if has_witnesses else ["device4"]:
         cluster.stop_process(name)
-        path = cluster.root / name / "config.toml"
+        path = cluster.directory / name / "config.toml"
         path.write_text(path.read_text().replace(cluster.ledger_url, stopped_ledger_url))
-        cluster.start_voter(name)
+        cluster.start_participant(name)
     if has_witnesses:
         cluster.stop_process("device4")
 
@@ -31,13 +35,13 @@ def check_forward(cluster, is_control):
     def forward_trimmed_htlc():
         return peers.wait_for_outcome(peers.send_forward(first, second, 100)) == "fulfilled"
 
-    require_true(wait_until(forward_trimmed_htlc, 60), f"no update quorum: {peers.outcomes}")
+    require_true(retry_until(forward_trimmed_htlc, 60), f"no update quorum: {peers.outcomes}")
     outcome = peers.wait_for_outcome(peers.send_forward(first, second), 30)
     peers.resolve_htlc(third, held_id)
     held_outcome = peers.wait_for_outcome(held_id, 20)
     status = cluster.get_status()
     print_log(status["can_forward"], status["problems"], peers.disconnect_count)
-    cluster.mine_blocks(expiry_height + 45 - cluster.get_height(), 4, 0.7)
+    cluster.generate_blocks(expiry_height + 45 - cluster.get_height(), 4, 0.7)
     is_closed = peers.is_funding_spent(second)
     return (
         (outcome == "fulfilled" or (outcome == "failed" and not is_control))

@@ -1,6 +1,8 @@
 """A rotation must complete after a sealed voter's `.records` is lost, and while a `.vote` is being copied."""
 
-from rotation_harness import Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
 
 
 def check_completion(cluster, is_control):
@@ -11,14 +13,14 @@ def check_completion(cluster, is_control):
     exchange_directory = rotation.get_exchange_directory("node")
 
     def run_step(step, name):
-        return cluster.run_command(f"rotation {step} --dir {name} {rotation.format_exchange(name)}")[0]
+        return cluster.try_command(f"rotation {step} --dir {name} {rotation.format_exchange(name)}")[0]
 
     cluster.stop_process("node")
     require_true(run_step("drain --replace device4", "node") == 0, "no drain")
     # All but device0 sign. It then signs last, and is the only one to vote.
     for name in cluster.voters[::-1] + cluster.voters[1:] * 2 + ["device0"]:
         run_step("switch", name)
-    require_true((cluster.root / "device0/rotation/seal.bin").exists(), "device0 is not sealed")
+    require_true((cluster.directory / "device0/rotation/seal.bin").exists(), "device0 is not sealed")
     (records_path,) = exchange_directory.glob("device0.*.records")
     expected_records = records_path.read_bytes()
     if not is_control:
@@ -34,9 +36,9 @@ def check_completion(cluster, is_control):
     vote = vote_path.read_bytes()
     vote_path.write_bytes(vote if is_control else vote[:20])
     name = rotation.start_step("abort", "device0")
-    require_true(wait_until(lambda: "Waiting for" in cluster.read_log(name)), "device0 does not wait")
+    require_true(retry_until(lambda: "Waiting for" in cluster.read_log(name)), "device0 does not wait")
     vote_path.write_bytes(vote)
-    has_voted = bool(wait_until((exchange_directory / "device0.2.vote").exists, 10))
+    has_voted = bool(retry_until((exchange_directory / "device0.2.vote").exists, 10))
     return is_restored and has_voted, "the same .records, and a vote in round 2", f"{is_restored}, {has_voted}"
 
 

@@ -4,17 +4,20 @@ The wallet is empty, and there are two watchtowers. The table still has the allo
 `--control` omits that forward.
 """
 
-from rotation_harness import Peers, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import run_scenario
+from sim_peers import Peers
 
 
 def add_watchtower(cluster):
     cluster.initialize_participant("watchtower1", "watchtower1", "--exchange added")
-    cluster.check_command(
+    cluster.run_command(
         f"setup join --dir watchtower1 --manifest public/manifest.bin --fingerprint {cluster.fingerprint}"
     )
     proposal = cluster.approve_act("watchtowers --add added/watchtower1.identity")
-    cluster.check_command(f"approval submit --dir operator {proposal}")
-    cluster.start_watchtower("watchtower1")
+    cluster.run_command(f"approval submit --dir operator {proposal}")
+    cluster.start_participant("watchtower1")
 
 
 def check_close(cluster, is_control):
@@ -29,14 +32,14 @@ def check_close(cluster, is_control):
     if not is_control:
         require_true(peers.wait_for_forward(incoming, outgoing) == "fulfilled", "no fulfilled forward")
     for channel in (incoming, outgoing):
-        require_true(wait_until(lambda channel=channel: peers.get_snapshot(channel)["is_idle"]), "no idle channel")
+        require_true(retry_until(lambda channel=channel: peers.get_snapshot(channel)["is_idle"]), "no idle channel")
     peers.process.kill()
     cluster.stop_process("device4")
-    status, output, error = cluster.run_command(f"channel close --force --timeout-s 10 --dir node {outgoing.hex()}")
+    status, output, error = cluster.try_command(f"channel close --force --timeout-s 10 --dir node {outgoing.hex()}")
     for _ in range(30):
         if peers.is_funding_spent(outgoing):
             break
-        cluster.mine_blocks(5, 5, 1)
+        cluster.generate_blocks(5, 5, 1)
     is_closed = peers.is_funding_spent(outgoing)
     return (
         is_closed,

@@ -2,7 +2,10 @@
 
 import signal
 
-from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 
 def check_repeated_drain(cluster, is_control):
@@ -22,7 +25,7 @@ def check_repeated_drain(cluster, is_control):
     def count_seals():
         return len(list(rotation.get_exchange_directory("relay").glob("*.seal")))
 
-    require_true(wait_until(lambda: count_seals() == 6), "no seals")
+    require_true(retry_until(lambda: count_seals() == 6), "no seals")
     if not is_control:
         cluster.processes[drain_name].send_signal(signal.SIGSTOP)
     rotation.wait_for_steps([*names, rotation.start_step("switch", cluster.voters[-1])])

@@ -6,7 +6,10 @@ Without witnesses, device4 is lost while the node records `channel_ready`. In th
 import signal
 from contextlib import suppress
 
-from rotation_harness import HarnessError, Peers, Rotation, require_true, run_scenario, wait_until
+from checks import CheckError, require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 MAX_DISCONNECT_COUNT = 2
 
@@ -16,33 +19,33 @@ def check_connection(cluster, is_control):
     cluster.start_all()
     peers = Peers(cluster, 2)
     channels, request_id = peers.open_channels(range(2)), peers.request_channel(0)
-    opening = require_true(wait_until(lambda: peers.funded.get(request_id)), "no funding")
+    opening = require_true(retry_until(lambda: peers.funded.get(request_id)), "no funding")
     txid, output_index = peers.outpoints[opening]
 
     def find_mempool_entry():
-        with suppress(HarnessError):
+        with suppress(CheckError):
             return cluster.call_ledger("getmempoolentry", txid)
 
     def list_heights():
         voter_heights = {voter["ledger_height"] for voter in cluster.get_status()["voters"]}
-        return voter_heights | {cluster.call_node("get_info")["Ok"]["height"]}
+        return voter_heights | {cluster.try_node_call("get_info")["Ok"]["height"]}
 
     def list_channels():
-        return cluster.call_node("list_channels")["Ok"]
+        return cluster.try_node_call("list_channels")["Ok"]
 
     def count_usable_channels():
         return sum(channel["is_usable"] for channel in list_channels())
 
-    require_true(wait_until(find_mempool_entry), "no funding in the mempool")
+    require_true(retry_until(find_mempool_entry), "no funding in the mempool")
     # The paused peer sends `channel_ready` only after device4 has stopped.
     if not is_control:
         peers.process.send_signal(signal.SIGSTOP)
-    cluster.mine_blocks(6)
-    require_true(wait_until(lambda: list_heights() == {cluster.get_height()}), "no tip")
-    require_true(not is_control or wait_until(lambda: count_usable_channels() == 3), "the channel is not usable")
+    cluster.generate_blocks(6)
+    require_true(retry_until(lambda: list_heights() == {cluster.get_height()}), "no tip")
+    require_true(not is_control or retry_until(lambda: count_usable_channels() == 3), "the channel is not usable")
     cluster.processes["device4"].send_signal(signal.SIGSTOP)
     peers.process.send_signal(signal.SIGCONT)
-    require_true(wait_until(lambda: peers.disconnect_count), "the node did not lose its quorum")
+    require_true(retry_until(lambda: peers.disconnect_count), "the node did not lose its quorum")
 
     Rotation(cluster, ["device4"]).run_all_steps()
     require_true(peers.wait_for_forward(*channels) == "fulfilled", "no forward after the rotation")
@@ -56,7 +59,7 @@ def check_connection(cluster, is_control):
         is_spent = "spendingtxid" in spend
         return (is_spent, count_usable_channels()) == ((True, 2) if is_retired else (False, 3))
 
-    is_reached = wait_until(has_expected_state)
+    is_reached = retry_until(has_expected_state)
     outcome = peers.wait_for_forward(*channels)
     count = peers.disconnect_count - initial_count
     phases = [channel["phase"] for channel in list_channels()]

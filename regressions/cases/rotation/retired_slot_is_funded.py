@@ -8,25 +8,25 @@ import os
 import signal
 
 from gateway_channel import GatewayChannel
-from gateway_rotation_harness import attach_gateway, wait_for_catch_up
+from gateway_rotation_harness import attach_gateway
 from peer import NODE, PEER
 from rotation_harness import Rotation, run_scenario
 
 
 def check_funding(cluster, is_control):
     cluster.set_up(witness_count=0)
-    with attach_gateway(cluster) as gateways:
-        gateways.broadcast_transaction = lambda transaction: None
-        channel = GatewayChannel(gateways, NODE, is_activated=False)
+    with attach_gateway(cluster):
+        cluster.broadcast_transaction = lambda transaction: None
+        channel = GatewayChannel(cluster, NODE, is_activated=False)
         second_point = channel.peer.parties[PEER].points[1]
         cluster.processes["device4"].send_signal(signal.SIGSTOP)
         os.waitpid(cluster.processes["device4"].pid, os.WUNTRACED)
         if not is_control:
-            gateways.gateway.call_once("ActivateChannel", slot=channel.slot, counterparty_second_point=second_point)
-        gateways.gateway.kill_process()
+            cluster.gateway.call_once("ActivateChannel", slot=channel.slot, counterparty_second_point=second_point)
+        cluster.gateway.kill_process()
         Rotation(cluster, ["device4"]).run_all_steps()
-        gateway = gateways.start_gateway()
-        wait_for_catch_up(cluster, "device4")
+        gateway = cluster.start_gateway()
+        cluster.wait_for_catch_up("device4")
         request = channel.funding_terms | {"slot": channel.slot}
         status = gateway.wait_for_verdict("BroadcastFunding", **request)
         detail = "" if status == "OK" else gateway.call_once("BroadcastFunding", **request)[1]

@@ -4,8 +4,10 @@ Four voters vote for a merged step, and the other three defer their votes, so th
 With --control the cluster has not rotated before.
 """
 
+from checks import CheckError, require_true
+from deployment import retry_until
 from gateway_rotation_harness import attach_gateway, open_unfunded_channel
-from rotation_harness import HarnessError, Rotation, require_true, run_scenario, wait_until
+from rotation_harness import Rotation, run_scenario
 
 DEFERRING_VOTERS = ["device3", "device4", "witness0"]
 
@@ -18,32 +20,32 @@ def restart_voters(cluster, command):
         cluster.stop_process(name)
     expected_counts = [count + 1 for count in count_starts()]
     for name in DEFERRING_VOTERS:
-        cluster.start_process(name, f"{command} --dir {name}")
-    require_true(wait_until(lambda: count_starts() == expected_counts, 60), "the voters did not start")
+        cluster.spawn_process(name, f"{command} --dir {name}")
+    require_true(retry_until(lambda: count_starts() == expected_counts, 60), "the voters did not start")
 
 
 def check_rotation(cluster, is_control):
     cluster.set_up(limits="allow_anchor_channels = true\n", slot_pool_size=4)
-    with attach_gateway(cluster) as gateways:
+    with attach_gateway(cluster):
         if not is_control:
-            gateways.gateway.kill_process()
+            cluster.gateway.kill_process()
             Rotation(cluster).run_all_steps()
-            gateways.start_gateway()
-        gateways.uses_anchors = True
-        channel, _ = open_unfunded_channel(cluster, gateways)
+            cluster.start_gateway()
+        cluster.uses_anchors = True
+        channel, _ = open_unfunded_channel(cluster)
         request = {"holder_commitment": channel.build_peer_commitment({"feerate_per_kw": 2000})}
-        (cluster.root / "behavior.json").write_text('"defer_votes"')
+        (cluster.directory / "behavior.json").write_text('"defer_votes"')
         restart_voters(cluster, "sim-voter --behavior-file behavior.json")
-        gateways.gateway.call_once("UpdateChannel", 3, slot=channel.slot, **request, **channel.build_answer())
-        gateways.gateway.kill_process()
-        gateways.start_gateway()
+        cluster.gateway.call_once("UpdateChannel", 3, slot=channel.slot, **request, **channel.build_answer())
+        cluster.gateway.kill_process()
+        cluster.start_gateway()
         channel.call_slot("ForceClose")
-        gateways.gateway.kill_process()
+        cluster.gateway.kill_process()
         restart_voters(cluster, "voter")
         rotation = Rotation(cluster, ["device4"])
         try:
             rotation.run_all_steps()
-        except HarnessError as error:
+        except CheckError as error:
             return False, "a complete rotation", error
         require_true("Retired slots" in cluster.read_log(f"{rotation.name}-switch-device0"), "no slot is retired")
         return True, "a complete rotation", "a complete rotation"

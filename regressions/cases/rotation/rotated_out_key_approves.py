@@ -4,7 +4,9 @@ Two consoles approve a withdrawal, device4 is replaced, and its old directory th
 --control: the withdrawal is proposed, and gets its two approvals, after the rotation.
 """
 
-from rotation_harness import DESTINATION, Rotation, print_log, run_scenario
+from case_result import print_log
+from deployment import DESTINATION
+from rotation_harness import Rotation, run_scenario
 
 ACT = f"withdrawal --address {DESTINATION} --amount-sat 15000000"
 
@@ -17,13 +19,13 @@ def check_old_key(cluster, is_control):
     cluster.wait_until_ready()
     file_name = file_name or cluster.approve_act(ACT, devices=(0, 1))
     withdraw = f"wallet withdraw --dir node --approval {file_name}"
-    print_log("with two approvals:", cluster.run_command(withdraw))
+    print_log("with two approvals:", cluster.try_command(withdraw))
     print_log(
-        "old key:", cluster.run_command(f"approval approve --dir device4-before-{rotation.name} --yes {file_name}")
+        "old key:", cluster.try_command(f"approval approve --dir device4-before-{rotation.name} --yes {file_name}")
     )
-    status, output, error = cluster.run_command(withdraw)
+    status, output, error = cluster.try_command(withdraw)
     print_log("with the old key's approval:", status, output, error)
-    cluster.mine_blocks(3)
+    cluster.generate_blocks(3)
     paid_sat = cluster.get_balance(DESTINATION)
     return paid_sat == 0, "a refused withdrawal", f"exit status {status}, and {paid_sat} sat at the destination"
 

@@ -5,20 +5,22 @@ A standby starts between the drain and the first `switch`. With --control it doe
 
 import shutil
 
-from rotation_harness import Rotation, require_true, run_scenario, wait_until
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
 
 
 def check_drain_exits(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
-    shutil.copytree(cluster.root / "node", cluster.root / "standby")
+    shutil.copytree(cluster.directory / "node", cluster.directory / "standby")
     cluster.assign_node_ports("standby")
     cluster.start_all()
     rotation = Rotation(cluster)
     rotation.generate_keys()
     drain_name = rotation.start_step("drain", "node")
-    require_true(wait_until((rotation.get_exchange_directory("relay") / "node.drain").exists, 60), "no node.drain")
+    require_true(retry_until((rotation.get_exchange_directory("relay") / "node.drain").exists, 60), "no node.drain")
     if not is_control:
-        cluster.start_node("standby")
+        cluster.start_participant("standby")
         require_true(cluster.wait_until_ready(), "the standby did not start")
     rotation.prepare_switch()
     status = cluster.wait_for_exit(drain_name, 60)

@@ -1,6 +1,10 @@
 """`status` must not report that the cluster can close while its voters are sealed and refuse every close."""
 
-from rotation_harness import Peers, Rotation, print_log, require_true, run_scenario, seal_all_but_last, wait_until
+from case_result import print_log
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario, seal_all_but_last
+from sim_peers import Peers
 
 
 def check_status_of_sealed_voters(cluster, is_control):
@@ -18,13 +22,13 @@ def check_status_of_sealed_voters(cluster, is_control):
         states = [voter["state"] for voter in cluster.get_status("operator")["voters"]]
         return sum(state in ("ready", "sealed") for state in states)
 
-    require_true(wait_until(lambda: count_started_voters() >= 6, 90, 0.5), "the voters did not resume")
+    require_true(retry_until(lambda: count_started_voters() >= 6, 90, 0.5), "the voters did not resume")
     reports = [cluster.get_status(directory) for directory in ("node", "operator")]
-    print_log(cluster.run_command("status --dir operator")[1])
+    print_log(cluster.try_command("status --dir operator")[1])
 
     # The HTLC expires. The node closes 2 blocks later, and a watchtower 4.
-    cluster.mine_blocks(36, 4)
-    is_closed = bool(wait_until(lambda: cluster.mine_blocks(1) or peers.is_funding_spent(outgoing), 40, 4))
+    cluster.generate_blocks(36, 4)
+    is_closed = bool(retry_until(lambda: cluster.generate_blocks(1) or peers.is_funding_spent(outgoing), 40, 4))
     claims = [(report["can_close"], report["close_margin"], report["healthy_voter_count"]) for report in reports]
     is_correct = all((can_close != "no") == is_closed for can_close, _, _ in claims)
     expected = "`status` reports can_close=no exactly if the expired HTLC's channel stays open"

@@ -9,31 +9,34 @@ import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+from checks import CheckError, require_true
+from deployment import DESTINATION, retry_until
 from gateway_channel import GatewayChannel
-from gateway_rotation_harness import attach_gateway, open_unfunded_channel, wait_for_catch_up
-from operator_harness import approve_plan, freeze_devices, mine_until_exit
+from gateway_rotation_harness import attach_gateway, open_unfunded_channel
+from operator_harness import approve_plan
 from peer import NODE, PEER
-from rotation_harness import DESTINATION, HarnessError, Peers, Rotation, require_true, run_scenario, wait_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 # Our balances in the two open channels, in the one that is not activated, and in the unfunded one.
 BALANCE_SAT, MAX_FEE_SAT = 2 * 500_000 + 1_000_000 + 400_000, 50_000
 RECOVERY_DEVICES = (0, 1, 4)
 
 
-def lose_device_during_steps(cluster, gateways):
+def lose_device_during_steps(cluster):
     """Returns the slots with an unfinished step, and the withheld funding."""
-    opening = GatewayChannel(gateways, NODE, is_activated=False)
-    unfunded, funding = open_unfunded_channel(cluster, gateways)
-    update = unfunded.build_peer_commitment(gateways.build_peer_update())
+    opening = GatewayChannel(cluster, NODE, is_activated=False)
+    unfunded, funding = open_unfunded_channel(cluster)
+    update = unfunded.build_peer_commitment(cluster.build_peer_update())
     second_point = opening.peer.parties[PEER].points[1]
     cluster.processes["device4"].send_signal(signal.SIGSTOP)
     with ThreadPoolExecutor() as executor:
-        call_once = gateways.gateway.call_once
+        call_once = cluster.gateway.call_once
         executor.submit(call_once, "ValidateHolderCommitment", 3, slot=unfunded.slot, **update)
         executor.submit(call_once, "ActivateChannel", 3, slot=opening.slot, counterparty_second_point=second_point)
     cluster.stop_process("device4")
     unfunded.call_slot("ForceClose")
-    gateways.gateway.kill_process()
+    cluster.gateway.kill_process()
     return {opening.slot, unfunded.slot}, funding
 
 
@@ -44,16 +47,16 @@ def replace_device(cluster, name, has_parent_manifest=True):
     if not has_parent_manifest:
         (rotation.get_exchange_directory(name) / "parent.manifest").unlink(missing_ok=True)
     rotation.switch_keys()
-    wait_for_catch_up(cluster, name)
+    cluster.wait_for_catch_up(name)
     lines = re.findall(r"Retired slots:[^}]*", cluster.read_log(f"{rotation.name}-switch-{name}"))
     return {int(slot) for line in lines for slot in re.findall(r"\d+", line)}
 
 
 def move_table(cluster):
-    slot = re.findall(r"\d+", cluster.check_command("channel reserve --dir node"))[-1]
-    cluster.check_command(f"approval submit --dir operator {cluster.approve_act(f'limits allowance_slot={slot}')}")
+    slot = re.findall(r"\d+", cluster.run_command("channel reserve --dir node"))[-1]
+    cluster.run_command(f"approval submit --dir operator {cluster.approve_act(f'limits allowance_slot={slot}')}")
     cluster.stop_process("node", signal.SIGTERM)
-    cluster.start_node()
+    cluster.start_participant("node")
     require_true(cluster.wait_until_ready(), "the node did not restart")
 
 
@@ -61,31 +64,31 @@ def recover_funds(cluster, funding):
     """Returns the amount that the recovery pays out beyond the wallet and the fee reserve."""
     for name in ["node", "watchtower", "device2", "device3"]:
         cluster.stop_process(name)
-    cluster.mine_blocks(1)
+    cluster.generate_blocks(1)
     initial_sat = cluster.sum_accounts_sat()
     cluster.call_ledger("simminetransactions", [funding])
-    cluster.mine_blocks(3)
-    freeze_devices(cluster, RECOVERY_DEVICES)
+    cluster.generate_blocks(3)
+    cluster.freeze_devices(RECOVERY_DEVICES)
     approve_plan(cluster, RECOVERY_DEVICES)
-    cluster.start_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
-    require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "`sweep` closes no channel")
-    require_true(mine_until_exit(cluster, "sweep", 3000, 0.03) == 0, "`recover sweep` did not succeed")
+    cluster.spawn_process("sweep", "recover sweep --slot-count 0 --dir rescue --plan plan.proposal")
+    require_true(retry_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "`sweep` closes no channel")
+    require_true(cluster.mine_until_exit("sweep", 3000, 0.03) == 0, "`recover sweep` did not succeed")
     return cluster.get_balance(DESTINATION) - initial_sat
 
 
 def check_rotations(cluster, is_control):
     cluster.set_up(0, slot_pool_size=4)
-    with attach_gateway(cluster) as gateways:
-        gateways.gateway.kill_process()
-        cluster.start_node()
+    with attach_gateway(cluster):
+        cluster.gateway.kill_process()
+        cluster.start_participant("node")
         require_true(cluster.wait_until_ready(), "the node did not start")
         peers = Peers(cluster, 2, "--no-close-on-error")
         channels = peers.open_channels(range(2))
         cluster.stop_process("node", signal.SIGTERM)
-        gateways.start_gateway()
-        expected_slots, funding = lose_device_during_steps(cluster, gateways)
+        cluster.start_gateway()
+        expected_slots, funding = lose_device_during_steps(cluster)
     require_true(replace_device(cluster, "device4") == expected_slots, "the first rotation retires other slots")
-    cluster.start_node()
+    cluster.start_participant("node")
     require_true(peers.wait_for_forward(*channels, 60) == "fulfilled", "no forward after the first rotation")
     move_table(cluster)
     require_true(peers.wait_for_forward(*channels, 60) == "fulfilled", "no forward with the moved table")
@@ -96,7 +99,7 @@ def check_rotations(cluster, is_control):
         cluster.wait_until_idle()
         try:
             slots = replace_device(cluster, name, has_parent_manifest)
-        except HarnessError as error:
+        except CheckError as error:
             return False, expected, error
         outcome = peers.wait_for_forward(*channels, 60)
         if (slots, outcome) != (expected_slots, "fulfilled"):

@@ -1,6 +1,7 @@
 """A sealed voter that lacks a signature must not report the other voters' valid aborts as invalid files."""
 
-from rotation_harness import Rotation, require_true, run_scenario
+from checks import require_true
+from rotation_harness import Rotation, run_scenario
 
 
 def check_error(cluster, is_control):
@@ -10,7 +11,7 @@ def check_error(cluster, is_control):
     rotation.generate_keys()
 
     def run_step(step, name):
-        return cluster.run_command(f"rotation {step} --dir {name} {rotation.format_exchange(name)}")
+        return cluster.try_command(f"rotation {step} --dir {name} {rotation.format_exchange(name)}")
 
     cluster.stop_process("node")
     require_true(run_step("drain", "node")[0] == 0, "no drain")

@@ -7,7 +7,11 @@ import struct
 import time
 from functools import partial
 
-from rotation_harness import FAIL, Peers, Rotation, print_log, require_true, run_scenario, wait_until
+from case_result import print_log
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import FAIL, Peers
 
 
 def is_settled(peers, channel):
@@ -17,28 +21,28 @@ def is_settled(peers, channel):
 
 def check_switch_back(cluster, is_control):
     cluster.set_up(0, limits="daily_spending_limit_sat = 1000000\n", slot_pool_size=4)
-    shutil.copytree(cluster.root / "node", cluster.root / "standby")
+    shutil.copytree(cluster.directory / "node", cluster.directory / "standby")
     cluster.assign_node_ports("standby")
     cluster.start_all()
     peers = Peers(cluster, 2, "--no-close-on-error")
     channels = peers.open_channels(range(2))
     require_true(peers.wait_for_forward(*channels) == "fulfilled", "no forward")
-    peer_id = cluster.call_node("list_channels")["Ok"][0]["peer_id"]
+    peer_id = cluster.try_node_call("list_channels")["Ok"][0]["peer_id"]
     payload = struct.pack("<QB", 999, FAIL).ljust(32, bytes(1)).hex()
 
     def format_payment():
         options = f"--payment-hash {os.urandom(32).hex()} --amount-msat 5000000 --payload {payload}"
         return f"pay --dir node --peer-id {peer_id} {options}"
 
-    cluster.run_command(format_payment())
+    cluster.try_command(format_payment())
     for channel in channels:
-        require_true(wait_until(partial(is_settled, peers, channel), 60), "an HTLC is still in flight")
+        require_true(retry_until(partial(is_settled, peers, channel), 60), "an HTLC is still in flight")
     time.sleep(3)
     *others, last = cluster.voters
     if not is_control:
         # Four voters vote, and are paused before the fifth vote completes the certificate.
         cluster.processes[last].send_signal(signal.SIGSTOP)
-        cluster.start_process("pay", format_payment())
+        cluster.spawn_process("pay", format_payment())
         time.sleep(0.3)
         for name in others:
             cluster.processes[name].send_signal(signal.SIGSTOP)
@@ -48,17 +52,17 @@ def check_switch_back(cluster, is_control):
         cluster.stop_process(name)
     cluster.stop_process("node", signal.SIGTERM)
     for name in others:
-        cluster.start_voter(name)
-    cluster.start_node("standby")
+        cluster.start_participant(name)
+    cluster.start_participant("standby")
     time.sleep(2)
     rotation = Rotation(cluster, [last]).run_all_steps()
-    print_log("the manifest has a step limit:", b"stpl" in (cluster.root / "device0/manifest.bin").read_bytes())
-    cluster.check_command(rotation.format_step("join", "node"))
+    print_log("the manifest has a step limit:", b"stpl" in (cluster.directory / "device0/manifest.bin").read_bytes())
+    cluster.run_command(rotation.format_step("join", "node"))
     cluster.stop_process("standby", signal.SIGTERM)
-    cluster.start_node("node")
+    cluster.start_participant("node")
     cluster.wait_until_ready()
     outcome = peers.wait_for_forward(*channels, 60)
-    status, _, error = cluster.run_command(format_payment())
+    status, _, error = cluster.try_command(format_payment())
     is_correct = outcome == "fulfilled" and "failed by the peer" in error
     return is_correct, "a forward, and a payment that reaches its peer", f"{outcome}, status {status} ({error.strip()})"
 

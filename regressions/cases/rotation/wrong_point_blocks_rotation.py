@@ -2,7 +2,11 @@
 
 import time
 
-from rotation_harness import Peers, Rotation, print_log, require_true, run_scenario, wait_until
+from case_result import print_log
+from checks import require_true
+from deployment import retry_until
+from rotation_harness import Rotation, run_scenario
+from sim_peers import Peers
 
 CARRIER_SETS = ["0,1,2", "0,1,3", "0,2,3", "1,2,3"]
 
@@ -12,7 +16,7 @@ def check_replacement_of_liar(cluster, is_control):
     cluster.start_all()
     peers = Peers(cluster, 2)
     channels = peers.open_channels(range(2))
-    behavior_path = cluster.root / "behavior.json"
+    behavior_path = cluster.directory / "behavior.json"
 
     def set_behavior(behavior):
         return behavior_path.write_text("null" if is_control else behavior)
@@ -20,8 +24,8 @@ def check_replacement_of_liar(cluster, is_control):
     # device4 reports a wrong term of group {2, 3, 4} while the two other members are down, and then votes for it.
     set_behavior('"wrong_point"')
     cluster.stop_process("device4")
-    cluster.start_process("device4", "sim-voter --dir device4 --behavior-file behavior.json")
-    require_true(wait_until(lambda: cluster.read_log("device4").count("caught up") == 2), "device4 did not start")
+    cluster.spawn_process("device4", "sim-voter --dir device4 --behavior-file behavior.json")
+    require_true(retry_until(lambda: cluster.read_log("device4").count("caught up") == 2), "device4 did not start")
     for name in ("device2", "device3"):
         cluster.stop_process(name)
     for _ in range(6):
@@ -33,23 +37,23 @@ def check_replacement_of_liar(cluster, is_control):
     time.sleep(1)
 
     for name in ("device2", "device3"):
-        cluster.start_voter(name)
+        cluster.start_participant(name)
     time.sleep(4)
 
     # The peers answer the node's `error` with their own commitments.
-    cluster.check_command("channel close --dir node --all --force")
+    cluster.run_command("channel close --dir node --all --force")
     time.sleep(1)
-    cluster.mine_blocks(700, 25)
+    cluster.generate_blocks(700, 25)
 
     def list_phases():
-        return {channel["phase"] for channel in cluster.call_node("list_channels")["Ok"]}
+        return {channel["phase"] for channel in cluster.try_node_call("list_channels")["Ok"]}
 
-    require_true(wait_until(lambda: list_phases() == {"closed"}), "the channels did not close")
+    require_true(retry_until(lambda: list_phases() == {"closed"}), "the channels did not close")
 
     def count_secrets():
         return sum(voter["history"]["stored_count"] for voter in cluster.get_status()["voters"])
 
-    require_true(wait_until(lambda: count_secrets() == 0), "the voters did not resolve the channels")
+    require_true(retry_until(lambda: count_secrets() == 0), "the voters did not resolve the channels")
 
     rotation = Rotation(cluster, ["device4"])
     rotation.generate_keys()
@@ -61,7 +65,7 @@ def check_replacement_of_liar(cluster, is_control):
             return cluster.processes[name].poll() is not None
 
         name = require_true(
-            wait_until(lambda names=names: next(filter(has_exited, names), None), 60), "no `switch` ended"
+            retry_until(lambda names=names: next(filter(has_exited, names), None), 60), "no `switch` ended"
         )
         status, last_line = cluster.wait_for_exit(name), cluster.read_last_line(name)
         print_log(f"--carriers {carriers}:", status, last_line)

@@ -71,7 +71,7 @@ No run lost funds, paid an invoice in part or twice, or exceeded a timed bound. 
 
 - **a.** Only the watchtower's failed writes above.
 - **b.** The checker's error: it expected a close 17 blocks before an expiry, but an amendment had raised `min_expiry_gap_blocks`. So the patch's 22 had a basis, which the review had missed. The record passes the corrected check.
-- **c. Open.** `wallet withdraw` exited with 0, and the ledger evicted the transaction. Before the next block, a second withdrawal chose the same input, so the first was never paid, and the node logged nothing.
+- **c.** `wallet withdraw` exited with 0, and the ledger evicted the transaction. Before the next block, a second withdrawal chose the same input, so the first was never paid, and the node logged nothing.
   The tracker is documented to restore a withdrawal only while its inputs are unused, so the check now counts this case instead of failing. Exit status 0 still overstates it.
 
 Two errors of the new code showed in the short runs for the stored records. The load held a payment after the blocks had sped up, and the checker ignored a preimage that a breach's HTLC transaction reveals.
@@ -92,3 +92,6 @@ Another model compared them with the promises and the documents, by reading.
   The runbook admits that for a damaged file, and no document does for a failed write. The check skips watchtowers entirely, so it does not require the logged error either.
 - **Close deadlines follow an amended `min_expiry_gap_blocks`.** That is right: `docs/on-chain.md` defines the 17 blocks as half of that setting.
   But the check takes the largest value of the whole run, including later, superseded and refused amendments. So it can excuse a close up to 5 blocks early. It should use the values in force around the close.
+
+**Narrowed since.** An evicted withdrawal is now excused only if a claim took its input, or if the node may have restarted between the eviction and that spend. Bug c is fixed. A value of `min_expiry_gap_blocks` excuses a close only if it may have been in force once its deadline had passed:
+from the start of a submission that was not refused, until 5 s after the next successful one. Both stored records still pass. The watchtower's exemption is unchanged.

@@ -4,10 +4,10 @@ import json
 from collections import Counter, defaultdict
 
 from channel_model import Htlc
-from cluster_checks import describe_command
+from cluster_checks import START_TIME_S, describe_command
 from node_checks import NodeChecks
-from options import NODE_DISK_CHANGES
-from record import PEER, BlockReader, Event, hash_bytes
+from options import NODE_DISK_CHANGES, NODE_RESTARTS
+from record import PEER, BlockReader, Event, Transaction, hash_bytes
 from report import TIMED
 
 PROBE_HASH = b"lnquorum probe without preimage."
@@ -80,16 +80,24 @@ def check_invoices(node: NodeChecks) -> None:
     node.report.figures["payments received, by parts"] = dict(part_counts)
 
 
+def may_displace_withdrawal(node: NodeChecks, eviction: Event, spend: Transaction) -> bool:
+    """Returns whether `spend` is a claim, or the node may have restarted since `eviction` and forgotten its inputs."""
+    is_claim = any(node.ledger.get_script(outpoint) not in node.ledger.own_scripts for outpoint in spend.outpoints)
+    return is_claim or any(
+        eviction["start"] < fault["time"] + START_TIME_S and node.record.get_height(fault["start"]) < spend.height
+        for fault in node.record.list_faults(*NODE_RESTARTS)
+    )
+
+
 def list_displaced_withdrawals(node: NodeChecks) -> set[int]:
     """Returns the amounts of evicted withdrawals that lost an input (docs/on-chain.md#unconfirmed-transactions)."""
-    evicted = (text for event in node.record.list_faults("eviction") for text in event["detail"])
     destination, amounts_sat = node.ledger.scripts["destination"], set[int]()
-    for transaction in (BlockReader(bytes.fromhex(text)).read_transaction(0) for text in evicted):
-        payments = {output for output in transaction.outputs if output[1] == destination}
-        if any(
-            spend and payments.isdisjoint(spend.outputs) for spend in map(node.ledger.get_spend, transaction.outpoints)
-        ):
-            amounts_sat.update(value_sat for value_sat, _ in payments)
+    for eviction in node.record.list_faults("eviction"):
+        for transaction in (BlockReader(bytes.fromhex(text)).read_transaction(0) for text in eviction["detail"]):
+            payments = {output for output in transaction.outputs if output[1] == destination}
+            for spend in filter(None, map(node.ledger.get_spend, transaction.outpoints)):
+                if payments.isdisjoint(spend.outputs) and may_displace_withdrawal(node, eviction, spend):
+                    amounts_sat.update(value_sat for value_sat, _ in payments)
     return amounts_sat
 
 

@@ -1,6 +1,7 @@
 """Checks the reference node's channels, HTLCs and funds."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
 
 from channel_model import COMMITMENT_SIGNED, REESTABLISH, REVOKE_AND_ACK, Channel, Htlc, build_channels
@@ -24,6 +25,19 @@ OFFER_CLOSE_BLOCKS = 2
 WRITE_OFF_MSAT, WRITE_OFF_BLOCKS = 10_000_000, 6
 # The simulated peers' contest delay, and the blocks in which the sweep reaches its depth.
 RESOLUTION_BLOCKS = 144 + 30
+
+
+def list_gap_intervals(amendments: list[Event]) -> list[tuple[int, float, float]]:
+    """Returns each value of `min_expiry_gap_blocks`, and the first and last time at which it may have been in force."""
+    intervals = [(MIN_EXPIRY_GAP_BLOCKS, -math.inf, math.inf)]
+    for event in amendments:
+        key, _, value = event["act"].partition("=")
+        # Exit status 1 is a refusal. After any other but 0, the earlier values may remain.
+        if key.endswith("min_expiry_gap_blocks") and event["status"] != 1:
+            if event["status"] == 0:
+                intervals = [(gap_blocks, start, min(end, event["time"])) for gap_blocks, start, end in intervals]
+            intervals.append((int(value), event["start"], math.inf))
+    return intervals
 
 
 class NodeChecks:
@@ -63,16 +77,24 @@ class NodeChecks:
 
     def has_due_htlc(self, channel: Channel) -> bool:
         """Returns whether an HTLC's removal was still revocable at the height at which it closes its channel."""
-        # An incoming HTLC with a known preimage is due half of `min_expiry_gap_blocks` before its expiry.
-        acts = (event["act"].split("=") for event in self.events["amend"])
-        gap_blocks = max([MIN_EXPIRY_GAP_BLOCKS, *(int(act[1]) for act in acts if "min_expiry_gap" in act[0])])
+        close_height = channel.spend.height if channel.spend else self.ledger.height
+        # Each `min_expiry_gap_blocks` that may have been in force before the close, with its last height.
+        gaps = [
+            (gap_blocks, self.record.get_height(end + RESUME_TIMEOUT_S))
+            for gap_blocks, start, end in list_gap_intervals(self.events["amend"])
+            if self.record.get_height(start) <= close_height
+        ]
         for htlc in channel.htlcs.values():
-            related = self.incoming[htlc.payment_hash] + self.outgoing[htlc.payment_hash]
-            deadline = htlc.expiry + (OFFER_CLOSE_BLOCKS if htlc.side == NODE else -gap_blocks // 2)
             # The voters record a message only after the relay has.
             last_height = self.record.get_height(htlc.final_time + RESUME_TIMEOUT_S if htlc.final_time else 1e9)
-            if deadline <= min(last_height, channel.spend.height if channel.spend else self.ledger.height):
-                if htlc.side == NODE or any(other.has_preimage for other in related):
+            last_height = min(last_height, close_height)
+            if htlc.side == NODE:
+                if htlc.expiry + OFFER_CLOSE_BLOCKS <= last_height:
+                    return True
+            # An incoming HTLC with a known preimage is due half of `min_expiry_gap_blocks` before its expiry.
+            elif any(htlc.expiry + -gap_blocks // 2 <= min(last_height, end_height) for gap_blocks, end_height in gaps):
+                related = self.incoming[htlc.payment_hash] + self.outgoing[htlc.payment_hash]
+                if any(other.has_preimage for other in related):
                     return True
         return False
 

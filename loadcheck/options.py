@@ -13,6 +13,15 @@ LEDGER_FAULTS = ["reorganization", "eviction", "feerate"]
 FAULTS = VOTER_FAULTS + WATCHTOWER_FAULTS + NODE_FAULTS + CLUSTER_FAULTS + LEDGER_FAULTS
 # After one of these, no single disk of the node has seen the whole run.
 NODE_DISK_CHANGES = ["node_failover", "node_split_vote", "node_wipe", "node_wipe_client", "node_rollback"]
+# These can restart the node.
+NODE_RESTARTS = [
+    *NODE_DISK_CHANGES,
+    "node_kill",
+    "node_disk_failure",
+    "node_clock_step",
+    "cluster_clock_step",
+    "cluster_power_loss",
+]
 OFF_CHAIN_REQUESTS = "pay approved_pay invoice amend fees peer_drop".split()
 REQUESTS = OFF_CHAIN_REQUESTS + "interrupted_pay interrupted_invoice close peer_close open withdraw expiry".split()
 

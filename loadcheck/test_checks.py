@@ -10,6 +10,7 @@ The records are those of short runs with closes and breaches. To replace them, r
 
 import copy
 import json
+import math
 import struct
 import tempfile
 import unittest
@@ -18,7 +19,8 @@ from pathlib import Path
 from typing import Any
 
 from channel_model import COMMITMENT_SIGNED, ERROR, FAIL, FULFILL, REESTABLISH, REVOKE_AND_ACK
-from node_checks import NodeChecks
+from command_checks import may_displace_withdrawal
+from node_checks import NodeChecks, list_gap_intervals
 from power_loss import discard_unsynced_writes
 from record import NODE, Record
 from record_checks import check_record
@@ -184,6 +186,26 @@ class CheckerTest(unittest.TestCase):
 
     def test_each_corruption_of_a_gateway_record_is_detected(self) -> None:
         self.check_corruptions("gateway", GATEWAY_CORRUPTIONS)
+
+    def test_a_gap_is_in_force_from_its_submission_until_the_next_success(self) -> None:
+        amendments = [
+            {"act": f"limits min_expiry_gap_blocks={gap_blocks}", "status": status, "start": start, "time": start + 1}
+            for gap_blocks, status, start in [(40, 0, 10), (43, 1, 20), (42, 3, 30), (36, 0, 40)]
+        ]
+        expected = [(34, -math.inf, 11), (40, 10, 41), (42, 30, 41), (36, 40, math.inf)]
+        self.assertEqual(list_gap_intervals(amendments), expected)
+
+    def test_a_claim_may_displace_a_withdrawal_and_a_funding_only_after_a_restart(self) -> None:
+        node = NodeChecks(Record.read_file(RECORD_DIRECTORY / "node.jsonl.xz"), Report())
+        ledger, eviction = node.ledger, {"start": 0}
+        closes = [channel.spend for channel in node.channels.values() if channel.spend]
+        claims = [claim for close in closes if (claim := ledger.get_spend((close.txid, 0)))]
+        self.assertEqual({may_displace_withdrawal(node, eviction, claim) for claim in claims}, {True})
+        amounts_sat = {event["amount_sat"] for event in node.events["open"] if event["status"] == 0}
+        fundings = [t for t in node.record.transactions if any(value_sat in amounts_sat for value_sat, _ in t.outputs)]
+        self.assertEqual({may_displace_withdrawal(node, eviction, funding) for funding in fundings}, {False})
+        node.events["fault"].append({"fault": "node_kill", "start": 0, "time": 1})
+        self.assertTrue(may_displace_withdrawal(node, eviction, fundings[-1]))
 
     def test_power_loss_reverts_only_the_writes_after_the_start_of_the_last_sync(self) -> None:
         synced_write, overwrite = struct.pack("<3q", 0, 0, 0), struct.pack("<3q", 1, 3, 2) + b"bc"

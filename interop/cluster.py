@@ -296,6 +296,25 @@ class Cluster:
         self.run_command("approval", "submit", "--dir", self.proposer_name, path)
         return path
 
+    def freeze_devices(self, devices: Sequence[int], name: str = "rescue") -> Path:
+        """Runs step 1 of docs/recovery.md, and returns the recovery's directory."""
+        self.run_command(
+            f"recover start --dir {name} --manifest device{devices[0]}/manifest.bin "
+            f"--devices {','.join(map(str, devices))} --ledger-url {self.ledger_url} --output {name}.proposal"
+        )
+        self.approve_proposal(f"{name}.proposal", devices)
+        submit = f"approval submit --dir device{devices[0]} {name}.proposal"
+        wait_until(lambda: self.try_command(submit).status == 0, "the record of the freeze")
+        return self.directory / name
+
+    def approve_plan(
+        self, devices: Iterable[int], destination: str, name: str = "rescue", file_name: str = "plan.proposal"
+    ) -> Path:
+        """Runs step 3 of docs/recovery.md in the directory `name`, and returns the plan's file."""
+        self.run_command(f"recover plan --dir {name} --destination {destination} --yes --output {file_name}")
+        self.approve_proposal(file_name, devices)
+        return self.directory / file_name
+
     def amend_limits(self, *limits: str) -> None:
         self.submit_act("limits", *limits)
         self.settings_version += 1

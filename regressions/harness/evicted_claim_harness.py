@@ -15,14 +15,9 @@ EXPIRY_BLOCKS = 24
 
 def start_wait(cluster, name="rescue"):
     """Runs `recover wait` in the directory `name`, after a freeze of devices 0 to 2 if it is new."""
-    rescue, freeze = cluster.directory / name, cluster.directory / f"{name}.proposal"
+    rescue = cluster.directory / name
     if not rescue.exists():
-        devices = [cluster.directory / f"device{index}" for index in range(3)]
-        options = ("--manifest", devices[0] / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-        cluster.run_command("recover", "start", "--dir", rescue, "--devices", "0,1,2", "--output", freeze, *options)
-        for device in devices:
-            cluster.run_command("approval", "approve", "--yes", "--dir", device, freeze)
-        cluster.run_command("approval", "submit", "--dir", devices[0], freeze)
+        cluster.freeze_devices((0, 1, 2), name)
     output = cluster.start_process("recover", "wait", "--slot-count=0", "--dir", rescue)
     next(line for line in output if line.startswith("channels:"))
 

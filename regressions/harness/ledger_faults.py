@@ -21,15 +21,19 @@ class FaultyLedger:
         self.fixed_tip = {"blocks": height, "bestblockhash": self.cluster.call_ledger("getblockhash", height)}
 
     def handle_call(self, call, forward_call):
-        tip, intercept_call = self.fixed_tip, self.intercept_call
+        intercept_call = self.intercept_call
         if self.is_warming_up:
             return {"id": call["id"], "result": None, "error": {"code": -28, "message": "Loading block index"}}
         if intercept_call and (reply := intercept_call(call, forward_call)):
             return reply
-        if tip and call["method"] == "waitforblockheight":
+        if call["method"] == "waitforblockheight" and (tip := self.fixed_tip):
             time.sleep(0.5)
             return {"id": call["id"], "result": {"height": tip["blocks"]}, "error": None}
         reply = forward_call(call)
-        if tip and call["method"] == "getblockchaininfo":
-            reply["result"] |= tip
+        # The tip may have been fixed while the call was in flight.
+        if (tip := self.fixed_tip) and reply["result"]:
+            if call["method"] == "getblockchaininfo":
+                reply["result"] |= tip
+            elif call["method"] == "waitforblockheight":
+                reply["result"] = {"height": tip["blocks"]}
         return reply

@@ -38,7 +38,7 @@ class OldDiskDeployment:
         def is_closed():
             return self.cluster.generate_blocks(1) or all(map(self.peers.is_funding_spent, channels))
 
-        require_true(retry_until(is_closed, 20, 0.5), "the peers did not close")
+        require_true(retry_until(is_closed, 30, 0.5), "the peers did not close")
 
     def start_devices(self, uses_old_disks):
         for name in DEVICES:

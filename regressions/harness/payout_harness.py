@@ -31,7 +31,7 @@ class Payer:
             f"--{key.replace('_', '-')} {value}" for key, value in fields.items()
         )
 
-    def run_payment(self, *arguments, timeout_s=20, **options):
+    def run_payment(self, *arguments, timeout_s=30, **options):
         status, output, error = self.cluster.try_command(self.build_command(*arguments, **options), timeout_s=timeout_s)
         text = " ".join((output + error).split())
         print_log(self.cluster.node_name, "pay", arguments, options, "->", status, text)

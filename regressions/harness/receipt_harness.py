@@ -149,19 +149,7 @@ def mine_to_height(cluster, height, voter_count=7):
 
 def start_recovery(cluster):
     """Starts the sweep of devices 0 to 2, and waits for its first line of output."""
-    rescue, freeze, plan = (cluster.directory / name for name in ("rescue", "freeze.proposal", "plan.proposal"))
-    devices = [cluster.directory / f"device{index}" for index in range(3)]
-
-    def approve_proposal(path):
-        for device in devices:
-            cluster.run_command("approval", "approve", "--yes", "--dir", device, path)
-
-    options = ("--manifest", devices[0] / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-    cluster.run_command("recover", "start", "--dir", rescue, "--devices", "0,1,2", "--output", freeze, *options)
-    approve_proposal(freeze)
-    cluster.run_command("approval", "submit", "--dir", devices[0], freeze)
-    cluster.run_command("recover", "plan", "--dir", rescue, "--destination", DESTINATION, "--output", plan, "--yes")
-    approve_proposal(plan)
+    rescue, plan = cluster.freeze_devices((0, 1, 2)), cluster.approve_plan((0, 1, 2), DESTINATION)
     print(next(cluster.start_process("recover", "sweep", "--dir", rescue, "--plan", plan, "--slot-count", 100)))
 
 

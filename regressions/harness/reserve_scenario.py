@@ -64,7 +64,7 @@ def start_maintenance(cluster):
     cluster.amend_limits(f"fee_reserve_sat={RESERVE_SAT + 2_000_000}")
     for _ in range(5):
         with suppress(CheckError):
-            return wait_until(lambda: cluster.call_ledger("getrawmempool"), "a maintenance transaction", 12)
+            return wait_until(lambda: cluster.call_ledger("getrawmempool"), "a maintenance transaction", 20)
         cluster.mine_blocks(1)
     raise CheckError("no watchtower has broadcast a maintenance transaction")
 

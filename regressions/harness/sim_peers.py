@@ -11,7 +11,7 @@ import blake3
 import coincurve
 
 from checks import TIMEOUT_S, require_true
-from deployment import retry_until
+from deployment import EVENT_TIMEOUT_S, retry_until
 
 FULFILL, FAIL, HOLD = range(3)
 SEED = blake3.blake3(bytes(8), derive_key_context="lnquorum simulated peers v1").digest()
@@ -198,10 +198,10 @@ class Peers:
         )
         return payment_id
 
-    def wait_for_outcome(self, payment_id, timeout_s=TIMEOUT_S):
+    def wait_for_outcome(self, payment_id, timeout_s=EVENT_TIMEOUT_S):
         return retry_until(lambda: self.outcomes.get(payment_id), timeout_s, 0.01)
 
-    def wait_for_forward(self, incoming, outgoing, timeout_s=TIMEOUT_S):
+    def wait_for_forward(self, incoming, outgoing, timeout_s=EVENT_TIMEOUT_S):
         """Repeats a forward until it is fulfilled or `timeout_s` has passed, and returns its last outcome."""
         deadline_s, outcome = time.monotonic() + timeout_s, None
         while outcome != "fulfilled" and time.monotonic() < deadline_s:
@@ -216,7 +216,7 @@ class Peers:
             self.send_forward(incoming, outgoing, amount_sat, FULFILL, self.cluster.get_height() + 100)
         )
 
-    def wait_until_offered(self, payment_id, timeout_s=TIMEOUT_S):
+    def wait_until_offered(self, payment_id, timeout_s=EVENT_TIMEOUT_S):
         return retry_until(lambda: ("outgoing", "added") in self.changes[payment_id], timeout_s, 0.01)
 
     def hold_forward(self, incoming, outgoing, amount_sat=20_000, expiry_height=None):
@@ -269,6 +269,20 @@ class Peers:
         self.snapshots.pop(channel, None)
         self.send_action(channel, b"\x07")
         return retry_until(lambda: self.snapshots.get(channel), interval_s=0.01)
+
+    def wait_until_idle(self, *channels):
+        """Waits until no update of `channels` is outstanding, and the node has stored each peer's last secret."""
+
+        def is_idle(channel):
+            snapshot, summaries = self.get_snapshot(channel), self.cluster.try_node_call("list_channels")["Ok"]
+            numbers = {summary["channel_id"]: summary["remote_number"] for summary in summaries}
+            return snapshot["is_idle"] and numbers[channel.hex()] == snapshot["peer_number"]
+
+        require_true(retry_until(lambda: all(map(is_idle, channels))), "a channel is not idle")
+
+    def wait_for_close(self, channel):
+        """Waits until the mempool or a block has a spend of the funding output."""
+        require_true(retry_until(lambda: self.cluster.get_spend(*self.outpoints[channel])), "no close was broadcast")
 
     def is_funding_spent(self, channel):
         return self.cluster.call_ledger("gettxout", *self.outpoints[channel], False) is None

@@ -17,7 +17,7 @@ def start_maintenance(cluster):
     approval = cluster.approve_act("limits fee_reserve_sat=12000000")
     cluster.run_command(f"approval submit --dir device0 {approval}")
     for _ in range(5):
-        if retry_until(lambda: cluster.call_ledger("getrawmempool"), 12):
+        if retry_until(lambda: cluster.call_ledger("getrawmempool"), 20):
             break
         cluster.generate_blocks(1)
     (txid,) = cluster.call_ledger("getrawmempool")

@@ -3,9 +3,7 @@
 The control opens a second stream without a restart.
 """
 
-import time
-
-from checks import require_true, wait_until
+from checks import poll_value, require_true, wait_until
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from peer import NODE
@@ -21,11 +19,10 @@ def check_closing_event():
             cluster.gateway.kill_process()
             cluster.start_gateway()
         require_true(channel.call_slot("GetChannel").is_force_closing, "is_force_closing is not set")
-        reader, deadline_s = EventReader(cluster.gateway), time.monotonic() + 40
-        while "closing" not in reader.list_kinds(channel.slot) and time.monotonic() < deadline_s:
-            time.sleep(0.2)
+        reader = EventReader(cluster.gateway)
+        poll_value(lambda: "closing" in reader.list_kinds(channel.slot), 40)
         kinds = reader.list_kinds(channel.slot)
-        return "closing" in kinds, "the event closing within 40 s", kinds
+        return "closing" in kinds, "the event closing", kinds
 
 
 run_check(check_closing_event)

@@ -26,21 +26,6 @@ PREIMAGE = bytes(range(100, 132))
 HAS_STALE_REFUSAL = "--stale-refusal" in sys.argv
 
 
-def approve_proposal(cluster, indexes, path):
-    for index in indexes:
-        cluster.run_command("approval", "approve", "--yes", "--dir", cluster.directory / f"device{index}", path)
-
-
-def freeze_devices(cluster, indexes, name):
-    rescue, freeze, device = (cluster.directory / item for item in (name, f"{name}.proposal", f"device{indexes[0]}"))
-    options = ("--manifest", device / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-    devices = ",".join(map(str, indexes))
-    cluster.run_command("recover", "start", "--dir", rescue, "--devices", devices, "--output", freeze, *options)
-    approve_proposal(cluster, indexes, freeze)
-    cluster.run_command("approval", "submit", "--dir", device, freeze)
-    return rescue
-
-
 def mine_until_claimed(cluster, channel, block_count):
     txid, (htlc,) = ClaimingChannel.list_htlc_outputs(channel, PEER, 1)
 
@@ -97,7 +82,7 @@ def check_parts():
         if HAS_STALE_REFUSAL:
             kill_watchtowers(large)
             cluster.start_process(
-                "recover", "wait", "--slot-count=0", "--dir", freeze_devices(cluster, (1, 2, 3), "rescue")
+                "recover", "wait", "--slot-count=0", "--dir", cluster.freeze_devices((1, 2, 3), "rescue")
             )
         require_true(not get_funding_spend(large), "the large part's channel is already closed")
         broadcast_peer_commitment(large)

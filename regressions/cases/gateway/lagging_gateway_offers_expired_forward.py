@@ -24,7 +24,6 @@ def check_forward():
         cluster.call_gateway("ListOutputs")
         if not IS_CONTROL:
             ledger.fix_tip(height)
-            time.sleep(1)
         cluster.mine_blocks(LAG_BLOCKS)
         # The gateway reads the voters' heights from its periodic polls.
         time.sleep(4)

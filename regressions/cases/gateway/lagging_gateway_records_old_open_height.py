@@ -3,8 +3,6 @@
 --control: its bitcoind does not lag.
 """
 
-import time
-
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
@@ -18,7 +16,6 @@ def check_open_height():
         cluster.call_gateway("ListOutputs")
         if not IS_CONTROL:
             ledger.fix_tip(cluster.get_height())
-            time.sleep(1)
         cluster.mine_blocks(20)
         height, open_heights = cluster.get_height(), []
 

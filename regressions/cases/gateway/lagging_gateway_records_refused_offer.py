@@ -21,7 +21,6 @@ def check_offer():
         height = cluster.get_height()
         if not IS_CONTROL:
             ledger.fix_tip(height)
-            time.sleep(1)
         cluster.mine_blocks(1)
         time.sleep(1)
         offers = {

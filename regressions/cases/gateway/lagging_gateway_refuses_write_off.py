@@ -33,7 +33,6 @@ def check_write_off():
                 ledger.is_warming_up = True
             else:
                 ledger.fix_tip(expiry - 1)
-            time.sleep(1)
         cluster.mine_blocks(3)
         time.sleep(1)
         request = {"changes": [{"write_off_htlc": 0}]}

@@ -3,8 +3,6 @@
 --control: its bitcoind does not lag.
 """
 
-import time
-
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
@@ -21,7 +19,6 @@ def check_view():
         cluster.call_gateway("ListOutputs")
         if not IS_CONTROL:
             ledger.fix_tip(cluster.get_height())
-            time.sleep(1)
         cluster.call_ledger("simminetransactions", [channel.peer.signed_commitments[0].hex()])
         cluster.mine_blocks(10)
 

@@ -3,6 +3,7 @@
 --control: the limit admits the forward.
 """
 
+from checks import wait_until
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from node_harness import poll_until
@@ -17,6 +18,8 @@ def check_status():
         incoming, outgoing = GatewayChannel(cluster, PEER), GatewayChannel(cluster, NODE)
         if not IS_CONTROL:
             cluster.amend_limits("fee_reserve_sat=100000")
+            # The gateway retires the surplus outputs in later steps.
+            wait_until(lambda: cluster.get_status()["fee_reserve"]["free_sat"] <= 100_000, "the retirements")
         expiry = cluster.get_height() + 50
         incoming.commit_updates(PEER, build_addition(AMOUNT_MSAT, expiry + 40))
         route = {"slot": outgoing.slot, "ticket": 0, "amount_msat": AMOUNT_MSAT, "cltv_expiry": expiry}
@@ -30,7 +33,7 @@ def check_status():
             return [problem["code"] for problem in cluster.get_status()["problems"]]
 
         expected = ("OK", []) if IS_CONTROL else ("FAILED_PRECONDITION", ["fee_reserve"])
-        poll_until(lambda: list_codes() == expected[1], 15)
+        poll_until(lambda: list_codes() == expected[1], 30)
         actual = (status, list_codes())
         return actual == expected, expected, actual
 

@@ -3,9 +3,7 @@
 The watchtower closes for a routed ticket that was not cancelled. In the control, the caller uses ForceClose.
 """
 
-import time
-
-from checks import wait_until
+from checks import poll_value, wait_until
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition
@@ -33,11 +31,7 @@ def check_close():
             cluster.mine_blocks(24)
         outpoint = f"{closing.peer.funding_txid[::-1].hex()}:{closing.peer.funding_index}"
         wait_until(lambda: cluster.call_ledger("simgetspend", outpoint), "our commitment in the mempool")
-        deadline_s = time.monotonic() + 30
-        while "closing" not in reader.list_kinds(closing.slot) and time.monotonic() < deadline_s:
-            time.sleep(0.2)
-
-        has_event = "closing" in reader.list_kinds(closing.slot)
+        has_event = bool(poll_value(lambda: "closing" in reader.list_kinds(closing.slot), 30))
         forward, nonce = (
             build_addition(AMOUNT_MSAT, height + 200, source_slot=closing.slot),
             last.peer.nonce.encode_public(),

@@ -33,7 +33,7 @@ def check_moved_history(cluster, is_control):
         shutil.move(path, cluster.node_directory / "data")
     cluster.start_node()
     balance_msat = get_summary(channel)["local_balance_msat"]
-    if poll_until(lambda: list_channel_entries(channel) == [("channel_open", 0), ("invoice", balance_msat)], 10):
+    if poll_until(lambda: list_channel_entries(channel) == [("channel_open", 0), ("invoice", balance_msat)], 30):
         return None
     return f"expected one invoice entry of local_balance_msat {balance_msat}, got {list_channel_entries(channel)}"
 

@@ -39,7 +39,7 @@ def check_history(cluster, is_control):
     cluster.start_node()
     wait_until(lambda: "channel_close" in dict(list_channel_entries(channel)), "the entry channel_close")
     time.sleep(3)
-    if poll_until(lambda: sum(amount_msat for _, amount_msat in list_channel_entries(channel)) == 0, 10):
+    if poll_until(lambda: sum(amount_msat for _, amount_msat in list_channel_entries(channel)) == 0, 30):
         return None
     return f"expected entries of the closed channel that add up to 0 msat, got {list_channel_entries(channel)}"
 

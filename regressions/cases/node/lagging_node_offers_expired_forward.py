@@ -23,7 +23,6 @@ def check_forward(cluster, is_control):
     height = cluster.get_height()
     if not is_control:
         ledger.fix_tip(height)
-        time.sleep(1)
     cluster.mine_blocks(LAG_BLOCKS)
     # The node reads the voters' heights from its periodic polls.
     time.sleep(4)

@@ -20,13 +20,7 @@ EXPIRY_BLOCKS = 24
 
 
 def start_recovery(cluster):
-    rescue, freeze = cluster.directory / "rescue", cluster.directory / "freeze.proposal"
-    devices = [cluster.directory / f"device{index}" for index in range(3)]
-    options = ("--manifest", devices[0] / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-    cluster.run_command("recover", "start", "--dir", rescue, "--devices", "0,1,2", "--output", freeze, *options)
-    for device in devices:
-        cluster.run_command("approval", "approve", "--yes", "--dir", device, freeze)
-    cluster.run_command("approval", "submit", "--dir", devices[0], freeze)
+    rescue = cluster.freeze_devices((0, 1, 2))
     output = cluster.start_process("recover", "wait", "--slot-count=0", "--dir", rescue)
     next(line for line in output if line.startswith("channels:"))
 

@@ -19,19 +19,7 @@ EXPIRY_BLOCKS = 24
 
 
 def start_recovery(cluster):
-    rescue, freeze, plan = (cluster.directory / name for name in ("rescue", "freeze.proposal", "plan.proposal"))
-    devices = [cluster.directory / f"device{index}" for index in range(3)]
-
-    def approve_proposal(path):
-        for device in devices:
-            cluster.run_command("approval", "approve", "--yes", "--dir", device, path)
-
-    options = ("--manifest", devices[0] / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-    cluster.run_command("recover", "start", "--dir", rescue, "--devices", "0,1,2", "--output", freeze, *options)
-    approve_proposal(freeze)
-    print(cluster.run_command("approval", "submit", "--dir", devices[0], freeze))
-    cluster.run_command("recover", "plan", "--dir", rescue, "--destination", DESTINATION, "--output", plan, "--yes")
-    approve_proposal(plan)
+    rescue, plan = cluster.freeze_devices((0, 1, 2)), cluster.approve_plan((0, 1, 2), DESTINATION)
     cluster.start_process("recover", "sweep", "--dir", rescue, "--plan", plan, "--slot-count", 100)
 
 

@@ -23,21 +23,6 @@ AMOUNTS_MSAT = [490_000_000, 10_000_000]
 EXPIRY_BLOCKS = 40
 
 
-def approve_proposal(cluster, indexes, path):
-    for index in indexes:
-        cluster.run_command("approval", "approve", "--yes", "--dir", cluster.directory / f"device{index}", path)
-
-
-def freeze_devices(cluster, indexes, name):
-    rescue, freeze, device = (cluster.directory / item for item in (name, f"{name}.proposal", f"device{indexes[0]}"))
-    options = ("--manifest", device / "manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-    devices = ",".join(map(str, indexes))
-    cluster.run_command("recover", "start", "--dir", rescue, "--devices", devices, "--output", freeze, *options)
-    approve_proposal(cluster, indexes, freeze)
-    cluster.run_command("approval", "submit", "--dir", device, freeze)
-    return rescue
-
-
 def mine_until_claimed(cluster, channel, owner, preimage, block_count):
     txid, (htlc,) = ClaimingChannel.list_htlc_outputs(channel, owner, 1)
 
@@ -59,7 +44,7 @@ def check_recovery(cluster, is_control):
         os.kill(pid, signal.SIGKILL)
     preimage = find_preimage(cluster, large.peer.parties[PEER].updates[0]["add"]["payment_hash"])
 
-    cluster.start_process("recover", "wait", "--slot-count=0", "--dir", freeze_devices(cluster, (0, 1, 2), "rescue0"))
+    cluster.start_process("recover", "wait", "--slot-count=0", "--dir", cluster.freeze_devices((0, 1, 2), "rescue0"))
     broadcast_peer_commitment(small)
     require_true(mine_until_claimed(cluster, small, PEER, preimage, 6), "`recover wait` did not claim the small part")
     if "--unconfirmed" not in sys.argv:
@@ -71,9 +56,9 @@ def check_recovery(cluster, is_control):
     # A freeze must expire later than the one that it replaces.
     time.sleep(1.1)
     indexes, plan = (0, 1, 2) if is_control else (1, 2, 3), cluster.directory / "plan.proposal"
-    rescue = freeze_devices(cluster, indexes, "rescue1")
+    rescue = cluster.freeze_devices(indexes, "rescue1")
     cluster.run_command("recover", "plan", "--dir", rescue, "--destination", DESTINATION, "--output", plan, "--yes")
-    approve_proposal(cluster, indexes, plan)
+    cluster.approve_proposal(plan, indexes)
     cluster.start_process("recover", "sweep", "--slot-count=0", "--dir", rescue, "--plan", plan)
     is_closed = poll_until(lambda: get_funding_spend(large), 20)
     if is_closed and mine_until_claimed(cluster, large, NODE, preimage, 6):

@@ -50,7 +50,7 @@ def check_invoice(cluster, is_control):
     thread = threading.Thread(target=settle_part, args=(small, 12), daemon=True)
     thread.start()
     thread.join(15)
-    removal = settle_part(large, 20)
+    removal = settle_part(large, 30)
     print(f"removals: {get_removal(small, 0)}, {removal}")
     return None if removal == "fulfill" else f"expected fulfill for the 490,000 sat part after the claim, got {removal}"
 

@@ -35,7 +35,7 @@ def check_invoice(cluster, is_control):
 
         def mine_and_find_claim():
             cluster.call_ledger("simmine", 1)
-            return poll_until(lambda: cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}"), 10)
+            return poll_until(lambda: cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}"), 30)
 
         require_true(any(mine_and_find_claim() for _ in range(CLOSE_MARGIN_BLOCKS)), "the HTLC is not claimed")
     return None

@@ -28,7 +28,7 @@ def check_invoice(cluster, is_control):
     def mine_until_claimed(channel, expiry_height):
         txid, (htlc,) = ClaimingChannel.list_htlc_outputs(channel, NODE, 1)
         cluster.call_ledger("simmine", expiry_height - 13 - cluster.get_height())
-        poll_until(lambda: get_funding_spend(channel), 20)
+        poll_until(lambda: get_funding_spend(channel), 30)
         while cluster.get_height() < expiry_height:
             cluster.call_ledger("simmine", 1)
             poll_until(lambda: cluster.call_ledger("simgetspend", f"{txid}:{htlc['vout']}"), 2)

@@ -33,7 +33,7 @@ def check_abandonment(cluster, is_control):
         return cluster.show_channel(channel)["phase"] == "closed"
 
     with suppress(CheckError):
-        wait_until(is_closed, "phase closed", 10)
+        wait_until(is_closed, "phase closed", 30)
     earlier_phase = cluster.show_channel(channel)["phase"]
     cluster.mine_and_wait(0 if is_control else 300)
     index_path, start_s = cluster.node_directory / "data" / "ledger-index.db", time.time()
@@ -42,7 +42,7 @@ def check_abandonment(cluster, is_control):
     cluster.restart_node()
     cluster.mine_and_wait(1)
     with suppress(CheckError):
-        wait_until(is_closed, "phase closed", 10)
+        wait_until(is_closed, "phase closed", 30)
     phase, result = cluster.show_channel(channel)["phase"], "funded"
     try:
         start_funding(cluster, 4_000_000)

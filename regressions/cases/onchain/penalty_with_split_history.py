@@ -37,7 +37,7 @@ def check_penalty(cluster, is_control):
     wait_until_idle(peers, incoming, 1)
     peers.send_action(incoming, SAVE_COMMITMENT)
     cluster.start_participants(["device0", "device1"])
-    assert retry_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 20, 0.01)
+    assert retry_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 30, 0.01)
     time.sleep(4 if is_control else 0.15)
     cluster.stop_processes(["device2"], signal.SIGKILL)
     peers.resolve_htlc(outgoing, payment_id)

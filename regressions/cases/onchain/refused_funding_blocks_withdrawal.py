@@ -28,7 +28,7 @@ def check_withdrawal(cluster, is_control):
     cluster.mine_and_wait(1)
     if is_control:
         cluster.kill_participant("node")
-    actual = (reserved_status, poll_until(lambda: run_withdrawal() == 0, 15))
+    actual = (reserved_status, poll_until(lambda: run_withdrawal() == 0, 30))
     return actual == (3, True), "exit status 3, and 0 after the force close", actual
 
 

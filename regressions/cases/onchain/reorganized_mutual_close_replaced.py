@@ -30,7 +30,7 @@ def check_close(cluster, is_control):
     cluster.wait_for_voters()
     time.sleep(3)
     cluster.mine_and_wait(6)
-    time.sleep(1)
+    wait_until(lambda: cluster.show_channel(channel)["resolution"], "the node's view of the confirmed close")
     balance = cluster.run_command("wallet", "balance", "--dir", cluster.node_directory)
     return (
         get_funding_spend(channel)["txid"] == txid,

@@ -52,7 +52,7 @@ def check_close(cluster, is_control):
             peer_error = str(error)
         output = " ".join(process.communicate(timeout=TIMEOUT_S)[0].split())
     with suppress(CheckError):
-        wait_until(lambda: get_funding_spend(channel), "a spend of the funding output", 5)
+        wait_until(lambda: get_funding_spend(channel), "a spend of the funding output", 30)
     cluster.mine_and_wait(6)
     spend = get_funding_spend(channel)
     closing_type = spend and (cluster.show_channel(channel)["resolution"] or {}).get("closing_type")

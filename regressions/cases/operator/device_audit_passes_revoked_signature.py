@@ -8,7 +8,6 @@ Three devices with old disks sign a revoked commitment in a recovery, and then i
 import json
 import shutil
 import signal
-import time
 
 from checks import require_true
 from deployment import DESTINATION, retry_until
@@ -26,7 +25,7 @@ def check_audit(cluster, is_control):
     peers = Peers(cluster, 2)
     channels = peers.open_channels([0, 1])
     require_true(peers.wait_for_forward(*channels) == "fulfilled", "no forward")
-    time.sleep(1)
+    peers.wait_until_idle(*channels)
 
     def copy_disks():
         return [
@@ -36,7 +35,7 @@ def check_audit(cluster, is_control):
     restart_cluster(cluster, while_stopped=copy_disks)
     for _ in range(3):
         require_true(peers.wait_for_forward(*channels) == "fulfilled", "no forward")
-    time.sleep(1)
+    peers.wait_until_idle(*channels)
     for name in ["node", "watchtower", *DEVICES]:
         cluster.stop_process(name, signal.SIGTERM)
     for name in DEVICES:

@@ -4,8 +4,6 @@ Both channels of a forward close, and are resolved by the node. The ledger then 
 With --control the channels have no HTLC.
 """
 
-import time
-
 from checks import require_true
 from deployment import retry_until
 from operator_harness import approve_plan
@@ -23,7 +21,7 @@ def check_reserve(cluster, is_control):
     channels = peers.open_channels([0, 1])
     if not is_control:
         peers.hold_forward(*channels, 200_000, cluster.get_height() + 60)
-        time.sleep(1)
+        peers.wait_until_idle(*channels)
     for channel in channels:
         peers.send_action(channel, BROADCAST_LATEST)
     require_true(retry_until(lambda: len(cluster.call_ledger("getrawmempool")) >= 2), "no commitments of the peers")

@@ -5,8 +5,6 @@ of ours. 12 blocks after the sweep's start, the outgoing peer claims the forward
 With --control the sweep runs without the option.
 """
 
-import time
-
 from checks import require_true
 from deployment import retry_until
 from operator_harness import approve_plan
@@ -26,7 +24,7 @@ def check_claim(cluster, is_control):
     [outgoing] = peers.open_channels([1])
     require_true(retry_until(lambda: incoming in peers.usable), "the incoming channel is unusable")
     peers.hold_forward(incoming, outgoing, 200_000)
-    time.sleep(1)
+    peers.wait_until_idle(incoming, outgoing)
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)
     cluster.freeze_devices(DEVICE_INDEXES)

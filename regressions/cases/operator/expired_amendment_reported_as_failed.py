@@ -9,7 +9,7 @@ from checks import require_true
 from deployment import retry_until
 from rotation_harness import run_scenario
 
-LIFETIME_S = 8
+LIFETIME_S = 20
 STOPPED_VOTERS = ["device4", "witness0", "witness1"]
 
 

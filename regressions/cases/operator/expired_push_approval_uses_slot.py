@@ -8,7 +8,7 @@ import time
 from deployment import run_check
 from sim_peers import Peers
 
-LIFETIME_S = 10
+LIFETIME_S = 20
 
 
 def check_open(cluster, is_control):

@@ -9,7 +9,7 @@ import time
 from deployment import DESTINATION, run_check
 
 AMOUNT_SAT = 700_000
-LIFETIME_S = 12
+LIFETIME_S = 20
 
 
 def check_repeated_withdrawal(cluster, is_control):

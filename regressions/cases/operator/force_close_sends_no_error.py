@@ -25,7 +25,7 @@ def check_error(cluster, is_control):
     time.sleep(3)
     status, _, error = cluster.run_logged(f"channel close --force --dir node {channel.hex()}")
     cluster.generate_blocks(5, 1, 1)
-    has_error = bool(retry_until(lambda: any(kind == "error" for _, kind, _ in peers.errors), 20))
+    has_error = bool(retry_until(lambda: any(kind == "error" for _, kind, _ in peers.errors)))
     return (
         has_error,
         "an `error` message to the peer",

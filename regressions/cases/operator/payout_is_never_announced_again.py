@@ -3,9 +3,6 @@
 With --control blocks take a transaction from its first submission on.
 """
 
-import tomllib
-from types import SimpleNamespace
-
 from deployment import DESTINATION, retry_until
 from onchain_harness import CallProxy
 from relay_harness import LossyRelay
@@ -17,10 +14,9 @@ def check_payout(cluster, is_control):
     (txid,) = start_sweep(cluster, [(1_000_000, 1)], 10)
     cluster.stop_process("sweep")
     cluster.call_ledger("simevict", txid)
-    relay, path = LossyRelay(cluster, is_control), cluster.directory / "rescue" / "config.toml"
-    config = tomllib.loads(path.read_text())
-    proxy = CallProxy(SimpleNamespace(config=config), lambda call, send: relay.count_submission(call) or send(call))
-    path.write_text(path.read_text().replace(config["ledger"]["url"], proxy.url))
+    relay = LossyRelay(cluster, is_control)
+    proxy = CallProxy(cluster, lambda call, send: relay.count_submission(call) or send(call))
+    cluster.set_ledger_url("rescue", proxy.url)
     cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
     paid_sat = retry_until(lambda: relay.mine_relayed() or cluster.get_balance(DESTINATION), 20, 0.5)
     return bool(paid_sat), "a confirmed payout", f"{paid_sat=}"

@@ -19,21 +19,8 @@ def set_feerates(cluster, sat_per_vb):
 
 
 def start_recovery(cluster):
-    directory, rescue = cluster.directory, cluster.directory / "rescue"
-    freeze, plan = directory / "freeze.proposal", directory / "plan.proposal"
-
-    def approve_proposal(path):
-        for index in DEVICE_INDEXES:
-            cluster.run_command("approval", "approve", "--dir", directory / f"device{index}", "--yes", path)
-
-    options = ("--manifest", directory / "device0/manifest.bin", "--ledger-url", cluster.config["ledger"]["url"])
-    cluster.run_command("recover", "start", "--dir", rescue, "--devices", "0,1,2", "--output", freeze, *options)
-    approve_proposal(freeze)
-    cluster.run_command("approval", "submit", "--dir", directory / "device0", freeze)
-    cluster.run_command(
-        "recover", "plan", "--dir", rescue, "--destination", EXTERNAL_ADDRESS, "--yes", "--output", plan
-    )
-    approve_proposal(plan)
+    cluster.freeze_devices(DEVICE_INDEXES)
+    plan = cluster.approve_plan(DEVICE_INDEXES, EXTERNAL_ADDRESS)
     cluster.start_participant("rescue", "recover", "sweep", "--slot-count=0", "--plan", str(plan))
 
 

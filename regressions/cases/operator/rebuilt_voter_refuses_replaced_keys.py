@@ -8,7 +8,7 @@ import time
 
 from deployment import retry_until, run_check
 
-LIFETIME_S = 15
+LIFETIME_S = 20
 
 
 def check_rebuild(cluster, is_control):

@@ -13,7 +13,7 @@ from operator_harness import approve_plan
 from rotation_harness import run_scenario
 from sim_peers import Peers
 
-FORWARD_SAT, LIFETIME_S, EXPIRY_BLOCKS, EXPIRY_GAP_BLOCKS = 300_000, 15, 60, 50
+FORWARD_SAT, LIFETIME_S, EXPIRY_BLOCKS, EXPIRY_GAP_BLOCKS = 300_000, 20, 60, 50
 DEVICE_INDEXES = (0, 1, 2)
 
 

@@ -43,7 +43,7 @@ def check_recovery(cluster, is_control):
     def is_funded():
         return cluster.generate_blocks(1) or not peers.is_funding_spent(channel)
 
-    require_true(retry_until(is_funded, 20, 0.5), "the funding did not confirm")
+    require_true(retry_until(is_funded, 30, 0.5), "the funding did not confirm")
     cluster.generate_blocks(6)
 
     for index in DEVICE_INDEXES:

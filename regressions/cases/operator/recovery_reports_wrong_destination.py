@@ -6,10 +6,7 @@ With --control the first plan is approved and submitted, but never swept.
 
 import json
 
-from deployment import DESTINATION
-from deployment import VOTERS
-from deployment import run_check
-from deployment import retry_until
+from deployment import DESTINATION, VOTERS, retry_until, run_check
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 

@@ -26,7 +26,7 @@ def check_plan(cluster, is_control):
     peers = Peers(cluster, 2)
     channels = peers.open_channels([0, 1])
     peers.hold_forward(channels[1], channels[0], 100_000, cluster.get_height() + 45)
-    time.sleep(2)
+    peers.wait_until_idle(*channels)
 
     paused = [cluster.processes[name] for name in cluster.voters[4:]]
     if not is_control:

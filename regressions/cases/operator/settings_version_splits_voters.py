@@ -8,7 +8,7 @@ import time
 from deployment import VOTERS, run_check
 from sim_peers import Peers
 
-LIFETIME_S = 15
+LIFETIME_S = 20
 
 
 def check_settings(cluster, is_control):

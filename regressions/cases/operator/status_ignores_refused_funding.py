@@ -7,9 +7,8 @@ own check. With --control the limit is the default.
 import json
 import socket
 import sys
-import time
 
-from deployment import run_check
+from deployment import retry_until, run_check
 from sim_peers import Peers
 
 CHANNEL_COUNT = 30
@@ -32,17 +31,25 @@ def check_status(cluster, is_control):
     results = open_channels(cluster, cluster.list_channels()[0]["peer_id"])
     print(*results, sep="\n")
     cluster.generate_blocks(6, 1, 1)
-    time.sleep(3)
-    unfunded_count = sum(row["phase"] == "opening" for row in cluster.list_channels())
-    status = cluster.get_status()
-    codes = [problem["code"] for problem in status["problems"]]
-    return (
-        (unfunded_count == 0) == is_control
-        and codes == ([] if is_control else ["failing_fundings"])
-        and status["open_channel_count"] == 1 + CHANNEL_COUNT - unfunded_count,
-        "failing_fundings exactly if a channel is unfunded, which does not count as open",
-        f"{unfunded_count=}, open_channel_count={status['open_channel_count']}, problems={status['problems']}",
-    )
+
+    def compare_status():
+        unfunded_count = sum(row["phase"] == "opening" for row in cluster.list_channels())
+        status = cluster.get_status()
+        codes = [problem["code"] for problem in status["problems"]]
+        return (
+            (unfunded_count == 0) == is_control
+            and codes == ([] if is_control else ["failing_fundings"])
+            and status["open_channel_count"] == 1 + CHANNEL_COUNT - unfunded_count,
+            "failing_fundings exactly if a channel is unfunded, which does not count as open",
+            f"{unfunded_count=}, open_channel_count={status['open_channel_count']}, problems={status['problems']}",
+        )
+
+    def get_correct_result():
+        result = compare_status()
+        return result[0] and result
+
+    cluster.wait_for_node_height()
+    return retry_until(get_correct_result) or compare_status()
 
 
 run_check(check_status, limits="" if "--control" in sys.argv else "daily_fee_limit_sat = 400000\n")

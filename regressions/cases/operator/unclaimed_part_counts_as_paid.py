@@ -5,7 +5,6 @@ The command is repeated, also after a restart and on a standby.
 """
 
 import struct
-import time
 
 from case_result import print_log
 from checks import require_true
@@ -22,13 +21,13 @@ def check_payment(cluster, is_control):
     peers, changes = payer.peers, payer.peers.changes[1]
     payer.hold_payment(1, AMOUNT_SAT)
     require_true(retry_until(lambda: len(changes) == 2), "no second part")
-    time.sleep(1)
+    peers.wait_until_idle(*payer.channels)
     snapshots = {channel: peers.get_snapshot(channel) for channel in payer.channels}
     full, closed = sorted(payer.channels, key=lambda channel: snapshots[channel]["node_msat"])
     # The retry of the larger part fills the other channel, which then has two parts.
     peers.resolve_htlc(full, 1, FAIL)
     require_true(retry_until(lambda: len(changes) == 5), f"no retry: {changes}")
-    time.sleep(1)
+    peers.wait_until_idle(*payer.channels)
     require_true(peers.get_snapshot(closed)["htlc_count"] == 2, "no two parts on one channel")
     peers.resolve_htlc(full, 1, FULFILL)
     require_true(retry_until(lambda: len(changes) == 6), "no fulfillment")

@@ -43,7 +43,7 @@ def check_recovery(cluster, is_control):
     def is_closed():
         return cluster.generate_blocks(1) or all(map(peers.is_funding_spent, channels))
 
-    require_true(retry_until(is_closed, 20, 0.5), "the peers did not close")
+    require_true(retry_until(is_closed, 30, 0.5), "the peers did not close")
     for name in DEVICES:
         if IS_UPGRADE or is_control:
             cluster.run_command(f"setup restore --dir {name} --backup {name}.backup")

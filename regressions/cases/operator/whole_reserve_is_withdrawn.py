@@ -53,7 +53,7 @@ def check_withdrawal(cluster, is_control):
     assert mine_until(cluster, lambda reserve: reserve["balance_sat"] == 0)
     cluster.generate_blocks(3)
     fee_sat = DEPOSIT_SAT - cluster.get_balance(DESTINATION)
-    retry_until(lambda: sum_history_sat(cluster) == [0, -fee_sat], 10)
+    retry_until(lambda: sum_history_sat(cluster) == [0, -fee_sat])
     return (
         fee_sat <= MAX_FEE_SAT and sum_history_sat(cluster) == [0, -fee_sat],
         "the destination gets the deposit less the fees, and the history has those",

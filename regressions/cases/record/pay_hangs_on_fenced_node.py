@@ -1,8 +1,6 @@
 """A standby takes over while `pay` waits on the first node. Once the recipient has settled, `pay` must
 exit with 0 or 3. --control: no failover."""
 
-import time
-
 from checks import require_true
 from deployment import retry_until
 from proxied_deployment import ProxiedDeployment, run_test
@@ -18,7 +16,7 @@ def check_pay(is_control):
     arguments = format_recipient(0, payment_id, HOLD)
     cluster.spawn_process("pay", f"pay --dir node {arguments} --amount-msat 50000000")
     require_true(peers.wait_until_offered(payment_id), "the payment is offered")
-    time.sleep(2)
+    peers.wait_until_idle(channel)
     if not is_control:
         cluster.start_participant("standby")
         require_true(

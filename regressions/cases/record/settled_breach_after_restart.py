@@ -17,10 +17,10 @@ def check_fail_back(is_control):
     incoming, outgoing = peers.open_channels([(peer, 2_000_000, 1_000_000) for peer in range(2)])
     payment_id = peers.send_forward_msat(incoming, outgoing, 50_000_000, HOLD, distance=400)
     require_true(peers.wait_until_offered(payment_id), "the forward is offered")
-    time.sleep(2)
+    peers.wait_until_idle(incoming, outgoing)
     cluster.stop_process("node", signal.SIGTERM)
     peers.broadcast_commitment(outgoing, 2)
-    time.sleep(1)
+    peers.wait_for_close(outgoing)
     cluster.generate_blocks(1)
     require_true(
         retry_until(lambda: any(cluster.search_log(name, "broadcast a claim") for name in cluster.watchtowers)),

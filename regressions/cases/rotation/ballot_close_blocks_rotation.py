@@ -18,7 +18,7 @@ def check_rotation_after_ballot(cluster, is_control):
     incoming, closed, other = peers.open_channels(range(3))
     require_true(peers.wait_for_forward(incoming, closed) == "fulfilled", "no forward")
     peers.hold_forward(incoming, closed, 30_000, cluster.get_height() + 30)
-    time.sleep(1)
+    peers.wait_until_idle(incoming, closed)
 
     # The node crashes after it has proposed a merged step, and before it has the certificate.
     slow_voters = [cluster.processes[name] for name in ("device3", "device4", "witness0")]

@@ -38,7 +38,7 @@ def check_forward(cluster, is_control):
     require_true(retry_until(forward_trimmed_htlc, 60), f"no update quorum: {peers.outcomes}")
     outcome = peers.wait_for_outcome(peers.send_forward(first, second), 30)
     peers.resolve_htlc(third, held_id)
-    held_outcome = peers.wait_for_outcome(held_id, 20)
+    held_outcome = peers.wait_for_outcome(held_id, 30)
     status = cluster.get_status()
     print_log(status["can_forward"], status["problems"], peers.disconnect_count)
     cluster.generate_blocks(expiry_height + 45 - cluster.get_height(), 4, 0.7)

@@ -38,7 +38,7 @@ def check_completion(cluster, is_control):
     name = rotation.start_step("abort", "device0")
     require_true(retry_until(lambda: "Waiting for" in cluster.read_log(name)), "device0 does not wait")
     vote_path.write_bytes(vote)
-    has_voted = bool(retry_until((exchange_directory / "device0.2.vote").exists, 10))
+    has_voted = bool(retry_until((exchange_directory / "device0.2.vote").exists))
     return is_restored and has_voted, "the same .records, and a vote in round 2", f"{is_restored}, {has_voted}"
 
 

@@ -42,6 +42,8 @@ def check_replacement_of_liar(cluster, is_control):
 
     # The peers answer the node's `error` with their own commitments.
     cluster.run_command("channel close --dir node --all --force")
+    for channel in channels:
+        peers.wait_for_close(channel)
     time.sleep(1)
     cluster.generate_blocks(700, 25)
 

@@ -168,6 +168,8 @@ fn send_queries(node: &mut Coordinator) {
         Request::GetStatus,
         Request::GetOverview,
         Request::GetFreeFeeOutputs,
+        Request::Heartbeat { has_quorum: true },
+        Request::GetLiveness,
         Request::History(HistoryRequest::ReadRange { slot, range }),
         Request::History(HistoryRequest::ReadHtlcs { slot, end: 2 }),
         Request::History(HistoryRequest::ListGaps { first_slot }),

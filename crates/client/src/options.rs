@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use bitcoin::OutPoint;
 use lnquorum_crypto::IdentityKey;
-use lnquorum_protocol::Cluster;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
+use lnquorum_protocol::{Cluster, SignedEpoch};
 use lnquorum_setup::NodeLimits;
 
 use crate::StepLog;
@@ -20,6 +20,8 @@ pub struct ClientOptions {
     pub identity: IdentityKey,
     /// The node's log. A client without one proposes no steps and fetches nothing ahead.
     pub log: Option<Arc<dyn StepLog>>,
+    /// An epoch that an update quorum has accepted from this process. The client then claims no other.
+    pub accepted_claim: Option<Arc<SignedEpoch>>,
     /// The view that evidence from the ledger is checked against before a step is logged.
     pub ledger: Arc<dyn LedgerView>,
     /// The seed of nonce salts and challenges. It must differ in every start.
@@ -51,6 +53,7 @@ impl ClientOptions {
             cluster,
             identity,
             log: None,
+            accepted_claim: None,
             ledger: Arc::new(StaleLedger),
             rng_seed: rand::random(),
             start_time: unix_time,

@@ -25,6 +25,7 @@ pub type StopSignal = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// Runs `serve` with the keys of `directory`, on a runtime from `builder`, until SIGINT or SIGTERM.
 /// It ends the run for a [`PauseRequest`] or the manifest of a later roster, and then starts another.
+/// It also starts another if `serve` returns `Ok` by itself.
 pub fn run_with_reloads(
     directory: &Path,
     builder: Builder,
@@ -80,12 +81,13 @@ pub fn run_with_roster_switches<F: Future<Output = bool> + Send>(
             stopped_sender.set(()).ok();
         };
         let result = runtime.block_on(serve(keys, Box::pin(signal)));
-        let is_paused = match result {
-            Ok(()) => stop_handle.is_finished(),
+        stop_handle.abort();
+        let is_repeated = match result {
+            Ok(()) => true,
             // A command that requests a pause while this run starts can lock the stores first.
             Err(_) => !stopped.initialized() && PauseRequest::is_active(directory),
         };
-        if !is_paused || shutdown.initialized() {
+        if !is_repeated || shutdown.initialized() {
             runtime.shutdown_background();
             return result;
         }

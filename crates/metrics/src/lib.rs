@@ -1,4 +1,4 @@
-//! The HTTP server for `/metrics`, which every daemon uses.
+//! The HTTP server for `/metrics`, which every daemon uses, and for `/active`.
 
 use std::io;
 use std::sync::Arc;
@@ -30,11 +30,23 @@ pub async fn serve_metrics(
     listener: TcpListener,
     register_metrics: impl Fn(&mut Registry) + Send + 'static,
 ) {
+    serve_endpoints(listener, register_metrics, None).await;
+}
+
+/// Tells whether a node or a gateway should get the peers' or callers' connections.
+pub type ActivityCheck = Arc<dyn Fn() -> bool + Send + Sync>;
+
+/// [`serve_metrics`], and with `is_active` also `/active`, whose status is 200 or 503.
+pub async fn serve_endpoints(
+    listener: TcpListener,
+    register_metrics: impl Fn(&mut Registry) + Send + 'static,
+    is_active: Option<ActivityCheck>,
+) {
     let pool = ConnectionPool::new(MAX_CONNECTION_COUNT);
     let register_metrics = Arc::new(Mutex::new(register_metrics));
     serve_connections(listener, pool, |socket, admission| {
-        let register_metrics = register_metrics.clone();
-        let handler = service_fn(move |request| build_response(register_metrics.clone(), request));
+        let (register_metrics, is_active) = (register_metrics.clone(), is_active.clone());
+        let handler = service_fn(move |request| build_response(register_metrics.clone(), is_active.clone(), request));
         let connection = http1::Builder::new()
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_SIZE)
@@ -46,8 +58,17 @@ pub async fn serve_metrics(
 
 async fn build_response(
     register_metrics: Arc<Mutex<impl Fn(&mut Registry) + Send + 'static>>,
+    is_active: Option<ActivityCheck>,
     request: Request<Incoming>,
 ) -> io::Result<Response<Full<Bytes>>> {
+    if let Some(is_active) = is_active.filter(|_| request.uri().path() == "/active") {
+        let (status, text) = match is_active() {
+            true => (StatusCode::OK, "active\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not active\n"),
+        };
+        let response = Response::builder().status(status);
+        return response.body(text.into()).map_err(io::Error::other);
+    }
     if request.uri().path() != "/metrics" {
         let response = Response::builder().status(StatusCode::NOT_FOUND);
         return response

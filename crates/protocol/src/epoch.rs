@@ -1,5 +1,8 @@
 //! Epochs, which order the processes that run with the node's key.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{CoordinatorSignature, Statement};
@@ -24,4 +27,40 @@ pub struct SignedEpoch {
     pub epoch: Epoch,
     /// The node's signature.
     pub signature: CoordinatorSignature,
+}
+
+/// What a voter tells a standby about the process with the highest epoch.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Liveness {
+    /// The highest epoch of the current node key.
+    pub epoch: Option<Arc<SignedEpoch>>,
+    /// It changes while that process works. `None` while the voter casts no votes.
+    pub request_count: Option<u64>,
+}
+
+/// A voter's count of the highest epoch's requests. It is not stored.
+#[derive(Debug, Default)]
+pub struct LivenessCounter {
+    request_count: AtomicU64,
+    /// A process that sends no heartbeats counts as having a quorum.
+    lacks_quorum: AtomicBool,
+}
+
+impl LivenessCounter {
+    /// Records a heartbeat of the highest epoch, or with `true` the claim of a higher one.
+    pub fn record_heartbeat(&self, has_quorum: bool) {
+        self.lacks_quorum.store(!has_quorum, Ordering::Relaxed);
+    }
+
+    /// Counts a request of the highest epoch, unless its process has no quorum.
+    pub fn record_request(&self) {
+        if !self.lacks_quorum.load(Ordering::Relaxed) {
+            self.request_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the count since the voter's start.
+    pub fn get_request_count(&self) -> u64 {
+        self.request_count.load(Ordering::Relaxed)
+    }
 }

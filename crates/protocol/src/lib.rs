@@ -58,7 +58,7 @@ pub use budget::*;
 pub use close::*;
 pub use cluster::*;
 pub use decision::*;
-pub use epoch::{Epoch, SignedEpoch};
+pub use epoch::{Epoch, Liveness, LivenessCounter, SignedEpoch};
 pub use invalid_request::InvalidRequest;
 pub use legacy::allowance::Allowance;
 pub use legacy::fee_lock::{FeeLock, LockedFee, SignedFeeLock};

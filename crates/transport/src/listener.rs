@@ -25,6 +25,18 @@ pub struct Listener {
     local_address: SocketAddr,
     authenticated: mpsc::Receiver<TlsStream<MonitoredSocket>>,
     refused_count: Arc<AtomicU64>,
+    /// It owns the socket.
+    handshake_thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl Drop for Listener {
+    /// Waits until the address can be bound again.
+    fn drop(&mut self) {
+        self.authenticated.close();
+        if let Some(thread) = self.handshake_thread.take() {
+            thread.join().ok();
+        }
+    }
 }
 
 impl Listener {
@@ -44,7 +56,7 @@ impl Listener {
             authenticated: sender,
             refused_count: refused_count.clone(),
         });
-        std::thread::Builder::new()
+        let handshake_thread = std::thread::Builder::new()
             .name("handshake".into())
             .spawn(move || {
                 let runtime = tokio::runtime::Builder::new_current_thread()
@@ -61,6 +73,7 @@ impl Listener {
             local_address,
             authenticated,
             refused_count,
+            handshake_thread: Some(handshake_thread),
         })
     }
 

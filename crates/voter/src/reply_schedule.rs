@@ -95,7 +95,7 @@ impl Urgency {
             Request::GetTermPoints(_) => Self::Prefetch,
             _ if !request.depends_on_records() => return None,
             Request::Propose { .. } => Self::Vote,
-            Request::RecordOfferStatements { .. } => Self::Background,
+            Request::RecordOfferStatements { .. } | Request::Heartbeat { .. } => Self::Background,
             Request::Commit(_) | Request::Apply { .. } if reply.get_missing_slot().is_none() => {
                 Self::Acknowledgement
             }

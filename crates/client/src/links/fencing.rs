@@ -2,6 +2,7 @@
 //! See `journal/failover.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
@@ -29,6 +30,8 @@ pub(crate) struct Fence {
     /// Signalled when later epochs leave no update quorum, before one has accepted this process.
     claim_blocked: Notify,
     fenced: CancellationToken,
+    /// See [`Client::set_yielding`].
+    pub is_yielding: AtomicBool,
     /// Holds one entry for each waiting caller.
     confirmations: mpsc::UnboundedSender<Confirmation>,
 }
@@ -59,6 +62,7 @@ impl Fence {
             claim: Mutex::default(),
             claim_blocked: Notify::new(),
             fenced: CancellationToken::new(),
+            is_yielding: AtomicBool::default(),
             confirmations,
         };
         (fence, receiver)
@@ -109,6 +113,12 @@ impl Client {
         self.shared.fence.fenced.cancelled().await;
     }
 
+    /// Ends this process's epoch, when the caller knows of a successor before the voters show one.
+    pub fn mark_fenced(&self) {
+        self.shared.fence.fenced.cancel();
+        self.update_availability();
+    }
+
     pub(crate) fn check_unfenced(&self) -> Result<()> {
         (!self.is_fenced()).then_some(()).ok_or(ClientError::Fenced)
     }
@@ -129,7 +139,14 @@ impl Client {
             number: self.get_time_s() << 10,
             process_id: self.generate_randomness(),
         };
-        let (mut claim, mut waiting) = (self.establish_epoch(first_epoch).await, Vec::new());
+        let mut claim = match &self.shared.options.accepted_claim {
+            Some(claim) => {
+                self.install_claim(claim);
+                claim.clone()
+            }
+            None => self.establish_epoch(first_epoch).await,
+        };
+        let mut waiting = Vec::new();
         loop {
             let blocking_number = tokio::select! {
                 biased;
@@ -193,8 +210,7 @@ impl Client {
     async fn establish_epoch(&self, mut epoch: Epoch) -> Arc<SignedEpoch> {
         let mut retry_count = 0;
         loop {
-            let signature = self.sign_request(&epoch);
-            let claim = Arc::new(SignedEpoch { epoch, signature });
+            let claim = self.sign_epoch(epoch);
             let Some(higher) = self.find_higher_epoch(&claim).await else {
                 self.install_claim(&claim);
                 return claim;
@@ -290,7 +306,8 @@ impl Client {
         if remaining_count >= quorums.update || self.is_fenced() {
             return;
         }
-        if remaining_count >= quorums.close && !self.has_quorum_reports() {
+        let may_claim = self.shared.options.accepted_claim.is_none();
+        if may_claim && remaining_count >= quorums.close && !self.has_quorum_reports() {
             return fence.claim_blocked.notify_one();
         }
         tracing::error!(epoch = epoch.number, "{}", ClientError::Fenced);
@@ -298,9 +315,19 @@ impl Client {
     }
 
     fn is_later_claim(&self, other: &SignedEpoch, own: &SignedEpoch) -> bool {
-        other.epoch > own.epoch
-            && other.signature.key == own.signature.key
-            && other.signature.verify(self.cluster(), &other.epoch).is_ok()
+        other.epoch > own.epoch && self.has_valid_signature(other)
+    }
+
+    /// Signs `epoch` with this client's key.
+    pub fn sign_epoch(&self, epoch: Epoch) -> Arc<SignedEpoch> {
+        let signature = self.sign_request(&epoch);
+        Arc::new(SignedEpoch { epoch, signature })
+    }
+
+    /// Tells whether a process with this client's key has signed `claim`.
+    pub fn has_valid_signature(&self, claim: &SignedEpoch) -> bool {
+        claim.signature.key == self.shared.options.identity.public_identity()
+            && claim.signature.verify(self.cluster(), &claim.epoch).is_ok()
     }
 
     pub(crate) fn list_connected_voters(&self) -> VoterSet {

@@ -223,6 +223,11 @@ impl Client {
         }
         self.check_unfenced()?;
         self.check_log()?;
+        if self.is_yielding() {
+            return Err(ClientError::from_unavailable(
+                "this process is handing over to the standby",
+            ));
+        }
         if !self.has_quorum_reports() {
             return Err(ClientError::from_unavailable(
                 "the client is waiting for the voters' reports",
@@ -238,6 +243,7 @@ impl Client {
         self.shared.availability.send_if_modified(|current| {
             let is_available = self.has_quorum_reports()
                 && !self.is_fenced()
+                && !self.is_yielding()
                 && self.check_log().is_ok()
                 && self.count_ready_voters() >= self.cluster().quorums().update;
             std::mem::replace(current, is_available) != is_available
@@ -342,7 +348,7 @@ impl Client {
         }
     }
 
-    fn count_ready_voters(&self) -> usize {
+    pub(super) fn count_ready_voters(&self) -> usize {
         self.count_voters(|state| state == VoterState::Ready)
     }
 

@@ -7,5 +7,6 @@ mod inbox;
 pub(crate) mod io_runtime;
 pub(crate) mod latency;
 pub(crate) mod link;
+mod liveness;
 mod pacing;
 pub(crate) mod tls;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, VoterIndex};
+use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, SignedEpoch, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{
     ConnectError, Connection, Endpoint, FrameReceiver, FrameSender, Limits, Listener,
@@ -61,8 +61,20 @@ impl Client {
         directory: &CoordinatorDirectory,
         ledger: Arc<dyn LedgerView>,
     ) -> Result<Self> {
+        Self::open_as_successor(directory, ledger, None).await
+    }
+
+    /// [`Self::open`] after an election, which `elected` has won with its claim. That client shows the
+    /// voters this process's progress while the log is loaded, and is then shut down.
+    pub async fn open_as_successor(
+        directory: &CoordinatorDirectory,
+        ledger: Arc<dyn LedgerView>,
+        elected: Option<(Self, Arc<SignedEpoch>)>,
+    ) -> Result<Self> {
+        let (predecessor, accepted_claim) = elected.unzip();
         let mut options = ClientOptions {
             ledger,
+            accepted_claim,
             ..build_options(directory)?
         };
         if let Some(node) = &directory.config.node {
@@ -70,7 +82,7 @@ impl Client {
             options.nonce_pool_size = node.limits.nonce_pool_size;
         }
         let log_directory = directory.data_directory.join(LOG_DIRECTORY);
-        Self::start_with_log_directory(directory, options, Some(log_directory)).await
+        Self::start_with_log_directory(directory, options, Some(log_directory), predecessor).await
     }
 
     /// Starts a client that proposes no steps, for a watchtower or a command-line tool.
@@ -83,7 +95,7 @@ impl Client {
         directory: &CoordinatorDirectory,
         options: ClientOptions,
     ) -> Result<Self> {
-        Self::start_with_log_directory(directory, options, None).await
+        Self::start_with_log_directory(directory, options, None, None).await
     }
 
     /// A store in `log_directory` replaces the log of `options`.
@@ -91,6 +103,7 @@ impl Client {
         directory: &CoordinatorDirectory,
         mut options: ClientOptions,
         log_directory: Option<PathBuf>,
+        predecessor: Option<Self>,
     ) -> Result<Self> {
         let has_log = options.log.is_some() || log_directory.is_some();
         let voter_keys = options
@@ -115,6 +128,9 @@ impl Client {
             options.log = Some(Arc::new(StoreLog::open(log_directory).await?));
         }
         let client = Self::start_with_io_runtime(options, io_runtime).await?;
+        if let Some(predecessor) = predecessor {
+            predecessor.shut_down().await;
+        }
         if let Some(address) = directory.config.listen {
             let listener = endpoint
                 .listen(address)

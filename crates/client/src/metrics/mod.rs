@@ -7,7 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::{CoordinatorDirectory, KeyNames};
+use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 use crate::Client;
@@ -20,27 +21,39 @@ impl Client {
         directory: &CoordinatorDirectory,
         ledger: Arc<dyn LedgerView>,
     ) -> io::Result<()> {
-        let Some(address) = directory.config.metrics_listen else {
+        let Some(listener) = Self::bind_exporter(directory).await? else {
             return Ok(());
         };
-        let listener = TcpListener::bind(address).await.map_err(|error| {
-            io::Error::new(error.kind(), format!("metrics_listen {address}: {error}"))
-        })?;
         let names = directory.load_key_names().map_err(io::Error::other)?;
         self.spawn(|client| {
             lnquorum_metrics::serve_metrics(listener, move |registry| {
-                let coordinator = registry.sub_registry_with_prefix("coordinator");
-                let health = client.get_health();
-                client.register_voters(coordinator, &health);
-                client.register_ledger(coordinator, &*ledger);
-                client.register_watchtowers(coordinator, &names, ledger.get_height());
-                if client.shared.log.is_some() {
-                    let node = registry.sub_registry_with_prefix("node");
-                    client.register_node(node, &health);
-                    client.shared.activity.register_metrics(node);
-                }
+                client.register_metrics(registry, &names, &*ledger)
             })
         });
         Ok(())
+    }
+
+    /// Listens on the `metrics_listen` of `directory`, if it has one.
+    pub async fn bind_exporter(directory: &CoordinatorDirectory) -> io::Result<Option<TcpListener>> {
+        let Some(address) = directory.config.metrics_listen else {
+            return Ok(None);
+        };
+        TcpListener::bind(address).await.map(Some).map_err(|error| {
+            io::Error::new(error.kind(), format!("metrics_listen {address}: {error}"))
+        })
+    }
+
+    /// Adds the current values of the client's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry, names: &KeyNames, ledger: &dyn LedgerView) {
+        let coordinator = registry.sub_registry_with_prefix("coordinator");
+        let health = self.get_health();
+        self.register_voters(coordinator, &health);
+        self.register_ledger(coordinator, ledger);
+        self.register_watchtowers(coordinator, names, ledger.get_height());
+        if self.shared.log.is_some() {
+            let node = registry.sub_registry_with_prefix("node");
+            self.register_node(node, &health);
+            self.shared.activity.register_metrics(node);
+        }
     }
 }

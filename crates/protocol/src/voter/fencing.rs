@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLockReadGuard};
 
 use super::records::{RecordKey, Records};
 use super::{Context, Voter};
-use crate::{Epoch, Refusal, Request, Response, SignedEpoch};
+use crate::{Epoch, Liveness, Refusal, Request, Response, SignedEpoch};
 
 /// The highest epoch that was claimed on one connection. A driver keeps one for each connection.
 #[derive(Debug, Default)]
@@ -24,7 +24,8 @@ impl ConnectionEpoch {
 
 impl Voter {
     /// Refuses the requests of a process that a later one has replaced. A claim waits for the guard,
-    /// so every report after a claim has all votes of the processes before it.
+    /// so every report after a claim has all votes of the processes before it. It counts the other
+    /// requests for [`Self::get_liveness`].
     pub(super) fn check_epoch(
         &self,
         request: &Request,
@@ -43,7 +44,19 @@ impl Voter {
         if (records.find_epoch(&context.sender)).is_some_and(|current| current.epoch > claimed) {
             return Err(Refusal::Fenced);
         }
+        if let Request::Heartbeat { has_quorum } = request {
+            self.liveness.record_heartbeat(*has_quorum);
+        }
+        self.liveness.record_request();
         Ok(guard)
+    }
+
+    pub(super) fn get_liveness(&self, context: &Context) -> Liveness {
+        let is_voting = self.lock_for_update().is_ok();
+        Liveness {
+            epoch: self.records.lock().find_epoch(&context.sender).cloned(),
+            request_count: is_voting.then(|| self.liveness.get_request_count()),
+        }
     }
 
     /// Records `claim` unless a higher one is known, and answers with the highest.
@@ -73,6 +86,7 @@ impl Voter {
         if records.is_new_epoch(claim) {
             records.epoch = Some(claim.clone());
             records.dirty_keys.insert(RecordKey::Epoch);
+            self.liveness.record_heartbeat(true);
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ use crate::steps::driver::StepDriver;
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the ledger views of that quorum may take to become current.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+const STEP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A manifest and its successors. None is freed, because callers borrow them.
@@ -130,10 +131,18 @@ impl Client {
         }
     }
 
+    /// Waits until no new step is in progress.
+    pub async fn wait_for_steps(&self) {
+        while !self.shared.steps.gate.other_steps.is_empty() {
+            sleep(STEP_POLL_INTERVAL).await;
+        }
+    }
+
     /// Counts a new step on `slot` as in progress until the result is dropped.
     pub(crate) fn admit_step(&self, slot: Slot) -> Result<TaskTrackerToken> {
         let gate = &self.shared.steps.gate;
         let token = gate.other_steps.token();
+        self.check_not_yielding()?;
         if !self.is_suspended() {
             return Ok(token);
         }

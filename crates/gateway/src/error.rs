@@ -23,12 +23,12 @@ pub enum GatewayError {
     /// The ledger's configuration is invalid.
     #[error(transparent)]
     Ledger(#[from] RpcError),
-    /// The coordinator cannot start or continue.
+    /// The coordinator cannot continue.
     #[error(transparent)]
     Client(#[from] ClientError),
-    /// The exporter cannot start.
-    #[error("cannot export metrics: {0}")]
-    Metrics(std::io::Error),
+    /// The coordinator, the exporter or the link to the other host cannot start.
+    #[error(transparent)]
+    Host(#[from] lnquorum_failover::HostError),
     /// A credential file cannot be read or written.
     #[error("{0}: {1}")]
     File(PathBuf, io::Error),

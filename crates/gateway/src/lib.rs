@@ -8,10 +8,12 @@ mod parse;
 mod service;
 
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::{Client, ClientError};
+use lnquorum_failover::{Host, ProcessState};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
@@ -56,7 +58,8 @@ pub async fn start_service(
 
 /// A coordinator with the credentials to serve it.
 pub struct Gateway {
-    client: Client,
+    host: Host,
+    directory: CoordinatorDirectory,
     follower: Follower,
     acceptor: TlsAcceptor,
 }
@@ -64,7 +67,20 @@ pub struct Gateway {
 impl Gateway {
     /// Opens the node's directory at `path`, and creates the credentials in it at the first start.
     pub async fn open(path: &Path) -> Result<Self, GatewayError> {
-        let directory = CoordinatorDirectory::load(path)?;
+        Self::start_run(
+            path,
+            CoordinatorDirectory::load(path)?,
+            &ProcessState::default(),
+        )
+        .await
+    }
+
+    /// [`Self::open`] for one of the runs of `process`, each of which needs a new runtime.
+    pub async fn start_run(
+        path: &Path,
+        directory: CoordinatorDirectory,
+        process: &ProcessState,
+    ) -> Result<Self, GatewayError> {
         // Before the client starts, which fences a running gateway.
         let acceptor = credentials::load_tls_acceptor(path)?;
         let cluster = Cluster::new(directory.manifest.clone())?;
@@ -73,27 +89,34 @@ impl Gateway {
             FollowerConfig::for_accounts(&cluster, &Account::ALL)
                 .with_data_directory(&directory.data_directory),
         );
-        let client = Client::open(&directory, Arc::new(follower.clone())).await?;
-        (client
-            .start_exporter(&directory, Arc::new(follower.clone()))
-            .await)
-            .map_err(GatewayError::Metrics)?;
+        let host = Host::start(path, &directory, &follower, process).await?;
         Ok(Self {
-            client,
+            host,
+            directory,
             follower,
             acceptor,
         })
     }
 
-    /// Serves calls on `listener` until `shutdown` completes, or a write of the log fails.
+    /// Serves calls on `listener` until `shutdown` completes, a write of the log fails, or the other host
+    /// has taken over. A standby closes each connection, so that the caller tries the other address.
     pub async fn serve(
-        self,
+        mut self,
         listener: TcpListener,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), GatewayError> {
-        let (service, events) = Service::new(self.client.clone(), self.follower);
+        let mut shutdown = pin!(shutdown);
+        let client = tokio::select! {
+            biased;
+            client = self.host.wait_until_active(&self.directory, &mut shutdown) => client?,
+            never = listener::refuse_callers(&listener) => match never {},
+        };
+        let Some(client) = client else {
+            return Ok(());
+        };
+        let (service, events) = Service::new(client.clone(), self.follower);
         let service = Arc::new(service);
-        self.client.spawn_ownership_steps();
+        client.spawn_ownership_steps();
         let run_resolver = async {
             let _resolver = service.start(events).await;
             std::future::pending().await
@@ -111,10 +134,11 @@ impl Gateway {
         let result = tokio::select! {
             result = serve => result,
             result = run_resolver => result,
-            error = self.client.wait_for_log_failure() => Err(ClientError::Log(error).into()),
+            error = client.wait_for_log_failure() => Err(ClientError::Log(error).into()),
+            () = self.host.wait_until_replaced() => Ok(()),
             () = shutdown => Ok(()),
         };
-        self.client.shut_down().await;
+        client.shut_down().await;
         result
     }
 }

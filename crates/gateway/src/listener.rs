@@ -7,12 +7,22 @@ use futures::{Stream, StreamExt, stream};
 use lnquorum_transport::{ConnectionPool, serve_connections};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 const MAX_HANDSHAKE_COUNT: usize = 128;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Closes each connection of `listener`.
+pub(crate) async fn refuse_callers(listener: &TcpListener) -> Infallible {
+    loop {
+        if listener.accept().await.is_err() {
+            sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
+}
 
 /// Yields the connections of `listener` that have passed `acceptor`.
 pub(crate) fn accept_callers(

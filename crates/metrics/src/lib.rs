@@ -46,7 +46,9 @@ pub async fn serve_endpoints(
     let register_metrics = Arc::new(Mutex::new(register_metrics));
     serve_connections(listener, pool, |socket, admission| {
         let (register_metrics, is_active) = (register_metrics.clone(), is_active.clone());
-        let handler = service_fn(move |request| build_response(register_metrics.clone(), is_active.clone(), request));
+        let handler = service_fn(move |request| {
+            build_response(register_metrics.clone(), is_active.clone(), request)
+        });
         let connection = http1::Builder::new()
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_SIZE)

@@ -39,7 +39,7 @@ pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;
 pub use payment_store::PaymentStore;
 pub use rotation::RotationHandle;
-pub use startup::{NodeError, NodeExit, run_node};
+pub use startup::{NodeError, run_node};
 
 /// For the fuzzer: decodes `bytes` as an annotation and as a step's note, and encodes that note.
 #[doc(hidden)]

@@ -119,12 +119,19 @@ pub(crate) async fn follow_availability(node: Arc<Node>) {
             if node.client.is_fenced() {
                 return;
             }
+            if node.client.is_yielding() {
+                availability.changed().await.ok();
+            }
         }
     }
 }
 
 /// Tells whether an update quorum is reachable within the grace period, which starts after a rotation.
+/// A node that hands over has no grace period.
 pub(crate) async fn wait_for_quorum(node: &Node) -> bool {
+    if node.client.is_yielding() {
+        return false;
+    }
     let mut availability = node.client.subscribe_availability();
     let wait = async {
         drop(node.update_gate.enter().await);

@@ -1,11 +1,12 @@
 //! Takes a running node through a rotation. Its peers stay connected, and their updates wait.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_setup::rotation::{DrainRequest, FencedMarker, PauseRequest};
-use lnquorum_setup::{CoordinatorDirectory, SetupError};
+use lnquorum_failover::ProcessState;
+use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::rotation::{DrainRequest, PauseRequest};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 use tokio::task::block_in_place;
@@ -20,8 +21,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 #[derive(Clone, Default)]
 pub struct RotationHandle {
     requests: Arc<Mutex<Option<mpsc::Sender<oneshot::Sender<bool>>>>>,
-    /// It outlasts the run, whose closed log the command would otherwise drain under a new epoch.
-    fenced_marker: Arc<OnceLock<Result<FencedMarker, SetupError>>>,
 }
 
 /// Holds back the channels' tasks during a rotation.
@@ -39,24 +38,13 @@ impl RotationHandle {
         requests.send(sender).await.is_ok() && result.await.unwrap_or(false)
     }
 
-    /// Makes the command refuse the directory at `path` until this process ends.
-    pub(crate) fn mark_fenced(&self, path: &Path) {
-        if let Err(error) = (self.fenced_marker).get_or_init(|| FencedMarker::acquire(path)) {
-            tracing::warn!("cannot mark the node as fenced: {error}");
-        }
-    }
-
-    /// Tells whether any run of this process has called [`Self::mark_fenced`].
-    pub(crate) fn is_marked_fenced(&self) -> bool {
-        self.fenced_marker.get().is_some()
-    }
-
     /// Serves [`Self::switch_roster`] for the node whose `directory` is from `path`. It never returns.
     pub(crate) async fn serve_requests(
         &self,
         handle: &NodeHandle,
         path: &Path,
         directory: &CoordinatorDirectory,
+        process: &ProcessState,
     ) {
         handle.wait_until_rebuilt().await;
         let (sender, mut requests) = mpsc::channel(1);
@@ -68,7 +56,7 @@ impl RotationHandle {
             let is_superseded = block_in_place(|| directory.reload_public_files(path))
                 .is_ok_and(|next| next.manifest.roster.voters != cluster.voters());
             if is_superseded {
-                self.mark_fenced(path);
+                process.mark_fenced(path);
             }
             let result = handle.node.switch_roster(path, directory).await;
             match &result {

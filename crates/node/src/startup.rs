@@ -3,14 +3,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 
 use lnquorum_channel::wire::NodeKey;
-use lnquorum_client::Client;
+use lnquorum_failover::{Host, ProcessState};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
-use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};
+use lnquorum_setup::{CoordinatorDirectory, NodeLimits};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
@@ -52,13 +53,15 @@ impl NodeError {
     }
 }
 
-/// Runs the node of `directory`, which was loaded from `path`, until `shutdown` completes.
+/// Runs the node of `directory`, which was loaded from `path`, until `shutdown` completes or the
+/// other host has taken over. The next run needs a new runtime.
 pub async fn run_node(
     path: &Path,
     directory: CoordinatorDirectory,
+    process: &ProcessState,
     rotation: &RotationHandle,
     shutdown: impl Future,
-) -> Result<NodeExit, NodeError> {
+) -> Result<(), NodeError> {
     let config = directory
         .config
         .node
@@ -80,19 +83,18 @@ pub async fn run_node(
         FollowerConfig::for_accounts(&cluster, &Account::ALL)
             .with_data_directory(&directory.data_directory),
     );
-    create_private_directory(&directory.data_directory)
-        .map_err(|error| NodeError::new("cannot create the data directory", error))?;
-    let client = Client::open(&directory, Arc::new(follower.clone()))
-        .await
-        .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
+    let mut shutdown = pin!(shutdown);
+    let build_start_error = |error| NodeError::new("the node cannot start", error);
+    let host = Host::start(path, &directory, &follower, process).await;
+    let mut host = host.map_err(build_start_error)?;
+    let client = host.wait_until_active(&directory, &mut shutdown).await;
+    let Some(client) = client.map_err(build_start_error)? else {
+        return Ok(());
+    };
     // The voters now report an active node, so `status` must be able to tell that it is starting.
     let token = control::create_token(path)
         .map_err(|error| NodeError::new("cannot write the control token", error))?;
     let control_listener = bind_listener(config.control_listen)?;
-    (client
-        .start_exporter(&directory, Arc::new(follower.clone()))
-        .await)
-        .map_err(|error| NodeError::new("cannot export metrics", error))?;
     let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
     let payment_store =
         Arc::new(PaymentStore::open(&directory.data_directory).map_err(build_read_error)?);
@@ -122,17 +124,18 @@ pub async fn run_node(
     let serve = async {
         tokio::select! {
             () = handle.peer_server.accept_peers(peer_listener) => {}
-            () = client.wait_until_fenced() => rotation.mark_fenced(path),
+            () = client.wait_until_fenced() => process.mark_fenced(path),
         }
-        // The peer port is now closed. The process stays, or a supervisor would restart it and the
-        // two nodes would take turns.
+        // The peer port is now closed. A lone host's process stays, or a supervisor would restart it
+        // and the two nodes would take turns.
         client.shut_down().await;
         std::future::pending::<()>().await
     };
     let scan = handle.record_block_history();
     tokio::select! {
         () = serve => {}
-        () = rotation.serve_requests(&handle, path, &directory) => {}
+        () = host.wait_until_replaced() => {}
+        () = rotation.serve_requests(&handle, path, &directory, process) => {}
         Err(error) = scan => return Err(NodeError::new("cannot read the history", error)),
         error = client.wait_for_log_failure() => {
             return Err(NodeError::new("the node cannot continue", error));
@@ -143,18 +146,12 @@ pub async fn run_node(
         _ = shutdown => {}
     }
     client.shut_down().await;
+    if client.is_fenced() {
+        process.mark_fenced(path);
+    }
     (node.accounting.clone().commit_queue().await)
         .map_err(|error| NodeError::new("cannot store the history", error))?;
-    Ok(NodeExit {
-        was_fenced: client.is_fenced() || rotation.is_marked_fenced(),
-    })
-}
-
-/// How a run of the node ended.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct NodeExit {
-    /// Whether a later process had taken over. Another run would take over from that one.
-    pub was_fenced: bool,
+    Ok(())
 }
 
 /// Lowers `max_connection_count` until peers cannot use up the process's file descriptors.

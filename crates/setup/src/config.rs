@@ -61,6 +61,49 @@ pub struct FailoverConfig {
     pub listen: SocketAddr,
     /// `host:port` of the other host's `listen`.
     pub other_host: String,
+    /// The standby takes over once an update quorum has seen no progress for this long. It must exceed
+    /// the response time of that quorum's voters.
+    #[serde(default = "FailoverConfig::get_min_timeout_ms")]
+    pub timeout_ms: u32,
+    /// A host whose syncs take longer than this for a second hands over.
+    #[serde(default = "FailoverConfig::get_default_max_sync_ms")]
+    pub max_sync_ms: u32,
+}
+
+impl FailoverConfig {
+    /// Returns a configuration with the default timeouts.
+    pub fn new(listen: SocketAddr, other_host: String) -> Self {
+        Self {
+            listen,
+            other_host,
+            timeout_ms: Self::get_min_timeout_ms(),
+            max_sync_ms: Self::get_default_max_sync_ms(),
+        }
+    }
+
+    /// The default too. The active process needs as long to notice a silent voter.
+    fn get_min_timeout_ms() -> u32 {
+        750
+    }
+
+    fn get_default_max_sync_ms() -> u32 {
+        200
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        parse_port(&self.other_host).map_err(|reason| format!("failover.other_host: {reason}"))?;
+        for (name, value, minimum) in [
+            ("timeout_ms", self.timeout_ms, Self::get_min_timeout_ms()),
+            ("max_sync_ms", self.max_sync_ms, 1),
+        ] {
+            if value < minimum {
+                return Err(format!(
+                    "failover.{name}: expected at least {minimum}, got {value}"
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The addresses of the reference node.
@@ -171,8 +214,7 @@ impl CoordinatorConfig {
             parse_port(address).map_err(|reason| format!("voters.{name}: {reason}"))?;
         }
         if let Some(failover) = &self.failover {
-            parse_port(&failover.other_host)
-                .map_err(|reason| format!("failover.other_host: {reason}"))?;
+            failover.validate()?;
         }
         if let Some(node) = &self.node
             && node.limits.nonce_pool_size > MAX_NONCE_POOL_SIZE

@@ -56,18 +56,19 @@ impl Listener {
             authenticated: sender,
             refused_count: refused_count.clone(),
         });
-        let handshake_thread = std::thread::Builder::new()
-            .name("handshake".into())
-            .spawn(move || {
-                let runtime = tokio::runtime::Builder::new_current_thread()
-                    .enable_all()
-                    .build();
-                if let Err(error) =
-                    runtime.and_then(|runtime| runtime.block_on(handshaker.run(socket)))
-                {
-                    tracing::error!(%error, %local_address, "the listener failed");
-                }
-            })?;
+        let handshake_thread =
+            std::thread::Builder::new()
+                .name("handshake".into())
+                .spawn(move || {
+                    let runtime = tokio::runtime::Builder::new_current_thread()
+                        .enable_all()
+                        .build();
+                    if let Err(error) =
+                        runtime.and_then(|runtime| runtime.block_on(handshaker.run(socket)))
+                    {
+                        tracing::error!(%error, %local_address, "the listener failed");
+                    }
+                })?;
         Ok(Self {
             endpoint,
             local_address,

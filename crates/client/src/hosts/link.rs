@@ -59,13 +59,15 @@ enum Topic {
     Stream(StreamKind),
 }
 
-/// What a standby dials the active process for.
+/// What a connection to a host is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum StreamKind {
     /// The client's log and its points.
     Steps,
     /// The node's store of payments and its history.
     Records,
+    /// An operator's command, from [`HostLink::dial_command`].
+    Command,
 }
 
 impl HostLink {
@@ -77,8 +79,7 @@ impl HostLink {
     }
 
     fn open_tls(seed: &[u8; 32], config: &FailoverConfig) -> io::Result<Self> {
-        let endpoint = Endpoint::new(seed, []);
-        endpoint.set_allowed_keys([endpoint.public_key()]);
+        let endpoint = create_endpoint(seed);
         let mut listener = endpoint.listen(config.listen).map_err(|error| {
             let message = format!(
                 "failover.listen: cannot listen on {}: {error}",
@@ -137,6 +138,20 @@ impl HostLink {
         self.shared.dial(Topic::Stream(kind)).await
     }
 
+    /// Connects a command to the process of its own host, which `directory` and `config` belong to.
+    pub async fn dial_command(
+        directory: &CoordinatorDirectory,
+        config: &FailoverConfig,
+    ) -> Result<Connection, ConnectError> {
+        let endpoint = create_endpoint(directory.identity.ed25519_seed());
+        let connection = endpoint.connect_to_any_key(config.listen).await?;
+        send_greeting(
+            connection,
+            Topic::Stream(StreamKind::Command),
+            rand::random(),
+        )
+    }
+
     /// Returns the connections from [`Self::dial_stream`]. They are closed while no receiver exists.
     pub fn accept_streams(&self, kind: StreamKind) -> mpsc::Receiver<Connection> {
         let (sender, receiver) = mpsc::channel(1);
@@ -177,11 +192,7 @@ impl Shared {
             }
             Dialer::Memory(dialer) => dialer.connect(),
         }?;
-        let instance_id = self.instance_id;
-        let greeting = borsh::to_vec(&Greeting { topic, instance_id })?;
-        // The first `receive` reports a closed connection.
-        connection.sender.try_send(&greeting).ok();
-        Ok(connection)
+        send_greeting(connection, topic, self.instance_id)
     }
 
     async fn keep_connected(self: Arc<Self>) {
@@ -228,6 +239,24 @@ impl Shared {
     }
 }
 
+/// Returns an endpoint that accepts only its own key.
+fn create_endpoint(seed: &[u8; 32]) -> Endpoint {
+    let endpoint = Endpoint::new(seed, []);
+    endpoint.set_allowed_keys([endpoint.public_key()]);
+    endpoint
+}
+
+fn send_greeting(
+    connection: Connection,
+    topic: Topic,
+    instance_id: u64,
+) -> Result<Connection, ConnectError> {
+    let greeting = borsh::to_vec(&Greeting { topic, instance_id })?;
+    // The first `receive` reports a closed connection.
+    connection.sender.try_send(&greeting).ok();
+    Ok(connection)
+}
+
 #[cfg(test)]
 mod tests {
     use lnquorum_transport::ReceiveError;
@@ -264,7 +293,7 @@ mod tests {
         let unused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let open = |seed, listen: &str, other_host| {
             let listen = listen.parse().unwrap();
-            HostLink::open_tls(&[seed; 32], &FailoverConfig { listen, other_host }).unwrap()
+            HostLink::open_tls(&[seed; 32], &FailoverConfig::new(listen, other_host)).unwrap()
         };
         // No other test binds this address, so its port stays free.
         let address = std::net::TcpListener::bind("127.0.41.1:0")

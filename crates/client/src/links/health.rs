@@ -223,11 +223,7 @@ impl Client {
         }
         self.check_unfenced()?;
         self.check_log()?;
-        if self.is_yielding() {
-            return Err(ClientError::from_unavailable(
-                "this process is handing over to the standby",
-            ));
-        }
+        self.check_not_yielding()?;
         if !self.has_quorum_reports() {
             return Err(ClientError::from_unavailable(
                 "the client is waiting for the voters' reports",

@@ -7,6 +7,7 @@ use lnquorum_protocol::Request;
 use tokio::time::sleep;
 
 use crate::Client;
+use crate::error::{ClientError, Result};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -36,5 +37,14 @@ impl Client {
     /// Returns the last argument of [`Self::set_yielding`].
     pub fn is_yielding(&self) -> bool {
         self.shared.fence.is_yielding.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn check_not_yielding(&self) -> Result<()> {
+        match self.is_yielding() {
+            true => Err(ClientError::from_unavailable(
+                "this process is handing over to the standby",
+            )),
+            false => Ok(()),
+        }
     }
 }

@@ -6,6 +6,7 @@ mod gauges;
 use std::io;
 use std::sync::Arc;
 
+use lnquorum_metrics::{ActivityCheck, serve_endpoints};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_setup::{CoordinatorDirectory, KeyNames};
 use prometheus_client::registry::Registry;
@@ -14,7 +15,7 @@ use tokio::net::TcpListener;
 use crate::Client;
 
 impl Client {
-    /// Serves `/metrics` until the client stops, if the configuration in `directory` has
+    /// Serves `/metrics`, and with a log `/active`, until the client stops, if the configuration in `directory` has
     /// `metrics_listen`. `ledger` must track the fee reserve and the channels' funding outputs.
     pub async fn start_exporter(
         &self,
@@ -26,15 +27,20 @@ impl Client {
         };
         let names = directory.load_key_names().map_err(io::Error::other)?;
         self.spawn(|client| {
-            lnquorum_metrics::serve_metrics(listener, move |registry| {
-                client.register_metrics(registry, &names, &*ledger)
-            })
+            let availability = client.subscribe_availability();
+            let is_active: ActivityCheck = Arc::new(move || *availability.borrow());
+            let is_active = client.shared.log.is_some().then_some(is_active);
+            let register_metrics =
+                move |registry: &mut Registry| client.register_metrics(registry, &names, &*ledger);
+            serve_endpoints(listener, register_metrics, is_active)
         });
         Ok(())
     }
 
     /// Listens on the `metrics_listen` of `directory`, if it has one.
-    pub async fn bind_exporter(directory: &CoordinatorDirectory) -> io::Result<Option<TcpListener>> {
+    pub async fn bind_exporter(
+        directory: &CoordinatorDirectory,
+    ) -> io::Result<Option<TcpListener>> {
         let Some(address) = directory.config.metrics_listen else {
             return Ok(None);
         };
@@ -44,7 +50,12 @@ impl Client {
     }
 
     /// Adds the current values of the client's metrics to `registry`.
-    pub fn register_metrics(&self, registry: &mut Registry, names: &KeyNames, ledger: &dyn LedgerView) {
+    pub fn register_metrics(
+        &self,
+        registry: &mut Registry,
+        names: &KeyNames,
+        ledger: &dyn LedgerView,
+    ) {
         let coordinator = registry.sub_registry_with_prefix("coordinator");
         let health = self.get_health();
         self.register_voters(coordinator, &health);

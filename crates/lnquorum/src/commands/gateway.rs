@@ -4,8 +4,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use lnquorum_device::reload::run_with_roster_switches;
+use lnquorum_failover::ProcessState;
 use lnquorum_gateway::Gateway;
+use lnquorum_setup::CoordinatorDirectory;
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 
 /// Arguments of `lnquorum gateway`.
 #[derive(clap::Args)]
@@ -20,13 +24,21 @@ pub struct Args {
 
 /// Prints the server's address, and serves until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    super::block_on(async {
-        let shutdown = super::listen_for_shutdown()?;
-        let listener = TcpListener::bind(args.listen)
-            .await
-            .with_context(|| format!("cannot listen on {}", args.listen))?;
-        let gateway = Gateway::open(&args.dir).await?;
-        println!("{}", listener.local_addr()?);
-        Ok(gateway.serve(listener, shutdown).await?)
-    })
+    let listener = std::net::TcpListener::bind(args.listen)
+        .with_context(|| format!("cannot listen on {}", args.listen))?;
+    listener.set_nonblocking(true)?;
+    let (process, mut address) = (ProcessState::default(), Some(listener.local_addr()?));
+    // A gateway is stopped for a rotation, so no request ends its run.
+    let switch_roster = std::future::pending;
+    let serve = async |keys, stop| {
+        let directory = CoordinatorDirectory::load_with_keys(&args.dir, keys)?;
+        let gateway = Gateway::start_run(&args.dir, directory, &process).await?;
+        if let Some(address) = address.take() {
+            println!("{address}");
+        }
+        Ok(gateway
+            .serve(TcpListener::from_std(listener.try_clone()?)?, stop)
+            .await?)
+    };
+    run_with_roster_switches(&args.dir, Builder::new_multi_thread(), switch_roster, serve)
 }

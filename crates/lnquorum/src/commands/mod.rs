@@ -12,6 +12,7 @@ mod cluster;
 mod demo;
 mod fees;
 mod gateway;
+mod handover;
 mod history;
 mod invoice;
 mod node;
@@ -74,6 +75,10 @@ pub enum Command {
     History(history::Args),
     /// Show how many more failures the cluster can take, and each voter's state.
     Status(status::Args),
+    /// Make this host the standby, without failing a forward. The other host must be ready.
+    Handover(handover::Args),
+    /// Make this host's standby active at once, whatever the state of the other host.
+    Takeover(handover::Args),
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
@@ -150,6 +155,8 @@ impl Command {
             Self::Fees(args) => fees::run(args),
             Self::History(args) => history::run(args),
             Self::Status(args) => status::run(args),
+            Self::Handover(args) => handover::run(args, lnquorum_failover::Command::HandOver),
+            Self::Takeover(args) => handover::run(args, lnquorum_failover::Command::TakeOver),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
             Self::Approval(args) => approval::run(args),

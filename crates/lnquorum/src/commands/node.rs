@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use lnquorum_device::reload::run_with_roster_switches;
+use lnquorum_failover::ProcessState;
 use lnquorum_setup::CoordinatorDirectory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
@@ -26,7 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
     )
     .context("cannot raise the limit on open files")?;
-    let mut exit = lnquorum_node::NodeExit::default();
+    let process = ProcessState::default();
     let rotation = lnquorum_node::RotationHandle::default();
     let monitor_handle = rotation.clone();
     run_with_roster_switches(
@@ -34,13 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Builder::new_multi_thread(),
         move || monitor_handle.clone().switch_roster(),
         async |keys, stop| {
-            if exit.was_fenced {
-                stop.await;
-                return Ok(());
-            }
             let directory = CoordinatorDirectory::load_with_keys(&args.dir, keys)?;
-            exit = lnquorum_node::run_node(&args.dir, directory, &rotation, stop).await?;
-            Ok(())
+            Ok(lnquorum_node::run_node(&args.dir, directory, &process, &rotation, stop).await?)
         },
     )
 }

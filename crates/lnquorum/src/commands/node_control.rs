@@ -11,6 +11,7 @@ use lnquorum_node::control::{
 };
 use lnquorum_node::{Accounting, FeePolicies, PaymentStore};
 use lnquorum_protocol::{Approval, Cluster};
+use lnquorum_setup::rotation::FencedMarker;
 use lnquorum_setup::{
     CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, DATA_DIRECTORY, ProposalFile, read_toml,
 };
@@ -64,7 +65,12 @@ impl NodeDirectory {
         let node = config
             .node
             .with_context(|| format!("{} has no table [node]", path.display()))?;
-        Ok(ControlClient::connect(node.control_listen, &directory).await?)
+        let client = ControlClient::connect(node.control_listen, &directory).await;
+        if client.is_err() && config.failover.is_some() && FencedMarker::is_active(&directory) {
+            let reason = "this host is the standby; run the command on the active host";
+            return Err(ControlError::Unavailable(reason.into()).into());
+        }
+        Ok(client?)
     }
 
     /// Loads the proposal file at `path`, which must have K approvals. It may have expired, because

@@ -6,6 +6,7 @@ mod admin;
 mod bench;
 mod command;
 mod commands;
+mod election;
 mod gateway;
 mod history;
 mod hostile_node;

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use lnquorum_setup::{
-    CONFIG_FILE, CoordinatorConfig, NodeConfig, create_backup, read_toml, restore_backup,
-    write_toml,
+    CONFIG_FILE, CoordinatorConfig, FailoverConfig, NodeConfig, create_backup, read_toml,
+    restore_backup, write_toml,
 };
 
 use super::{ClusterError, LocalCluster, Process, ReservedPort};
@@ -13,7 +13,7 @@ use super::{ClusterError, LocalCluster, Process, ReservedPort};
 pub struct Standby {
     pub directory: PathBuf,
     pub config: NodeConfig,
-    _ports: [ReservedPort; 2],
+    ports: Vec<ReservedPort>,
 }
 
 impl Standby {
@@ -41,7 +41,35 @@ impl Standby {
         Ok(Self {
             directory,
             config,
-            _ports: ports,
+            ports: ports.into(),
         })
+    }
+
+    /// Gives both hosts a table `[failover]` and an exporter, from their next start, and then calls `edit`
+    /// with each one's configuration.
+    pub fn enable_election(
+        &mut self,
+        cluster: &LocalCluster,
+        mut edit: impl FnMut(Process, &mut CoordinatorConfig),
+    ) -> Result<(), ClusterError> {
+        let mut reserve_address = || {
+            let port = ReservedPort::reserve()?;
+            let address = port.address();
+            self.ports.push(port);
+            Ok::<_, ClusterError>(address)
+        };
+        let links = [reserve_address()?, reserve_address()?];
+        for (index, process) in [Process::Node, Self::PROCESS].into_iter().enumerate() {
+            let path = cluster.get_directory(process).join(CONFIG_FILE);
+            let mut config: CoordinatorConfig = read_toml(&path)?;
+            config.failover = Some(FailoverConfig::new(
+                links[index],
+                links[1 - index].to_string(),
+            ));
+            config.metrics_listen = Some(reserve_address()?);
+            edit(process, &mut config);
+            write_toml(&path, &config)?;
+        }
+        Ok(())
     }
 }

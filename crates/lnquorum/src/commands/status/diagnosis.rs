@@ -1,6 +1,7 @@
 //! Whether the cluster can forward, close and punish now, and what prevents it.
 
 use lnquorum_client::{HtlcRefusal, RefusalScope};
+use lnquorum_failover::{HostState, HostStatus};
 use lnquorum_protocol::{MAX_TIP_AGE_S, MIN_BUDGETED_SAT};
 use lnquorum_setup::Name;
 use serde::Serialize;
@@ -96,7 +97,11 @@ impl StatusReport {
             self.check_missing_budgets(),
         ];
         let checks = checks.into_iter().chain(self.check_channels());
-        let mut problems = Vec::from_iter(checks.chain([self.check_pruning()]).flatten());
+        let mut problems = Vec::from_iter(
+            checks
+                .chain([self.check_pruning(), self.check_standby()])
+                .flatten(),
+        );
         for problem in self.list_node_refusals() {
             if problems.iter().all(|other| other.code != problem.code) {
                 problems.push(problem);
@@ -174,6 +179,20 @@ impl StatusReport {
             reason: "no node or gateway is connected to the voters".into(),
             remedy: "start it, or check its log",
             verdicts: [No, Yes, Yes],
+        })
+    }
+
+    fn check_standby(&self) -> Option<Problem> {
+        let is_ready = |status: HostStatus| {
+            status.this_host.is_ready() || status.other_host.is_some_and(HostState::is_ready)
+        };
+        let hosts = self.failover.filter(|status| !is_ready(*status));
+        let detail = (self.failover_error.clone()).or(hosts.map(|status| status.to_string()))?;
+        Some(Problem {
+            code: "no_ready_standby",
+            reason: format!("no standby is known to be ready ({detail})"),
+            remedy: "start both hosts, and check their disks, bitcoinds and `[failover]` addresses",
+            verdicts: [Yes; 3],
         })
     }
 

@@ -56,15 +56,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (directory.voter_addresses().into_iter()).any(|address| address.is_none());
     super::block_on(async {
         loop {
-            let (answers, mut node) = tokio::join!(
+            let (answers, mut node, failover) = tokio::join!(
                 query::query_voters(&directory, &cluster),
-                query::query_node(&args.dir, has_dialing_voter)
+                query::query_node(&args.dir, has_dialing_voter),
+                query::query_hosts(&directory)
             );
             // The voters can have answered for a node that started after it refused the connection.
             if matches!(&node, Some(Err(error)) if !error.is::<query::QueryTimeout>()) {
                 node = query::query_node(&args.dir, has_dialing_voter).await;
             }
-            let report = StatusReport::build(
+            let mut report = StatusReport::build(
                 &cluster,
                 &names,
                 answers,
@@ -72,6 +73,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 node_id.clone(),
                 fingerprint.to_string(),
             );
+            match failover {
+                Some(Ok(status)) => report.failover = Some(status),
+                Some(Err(error)) => report.failover_error = Some(error.to_string()),
+                None => {}
+            }
             let status = Status {
                 diagnosis: Diagnosis::from_report(&report),
                 report,

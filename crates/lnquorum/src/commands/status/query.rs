@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use lnquorum_client::{Health, HtlcRefusal};
 use lnquorum_crypto::PublicIdentity;
+use lnquorum_failover::{Command, CommandError, HostStatus, run_command};
 use lnquorum_node::control::{self, ControlClient};
 use lnquorum_protocol::history::{HistoryProgress, HistoryRequest, HistoryResponse};
 use lnquorum_protocol::{Act, Cluster, Overview, Request, Response, Settings, VoterStatus};
@@ -129,6 +130,14 @@ pub async fn query_node(
         })
     };
     Some(run_with_timeout(query).await)
+}
+
+/// Asks the process of `directory` about both hosts, if it has the table `[failover]`.
+pub async fn query_hosts(
+    directory: &CoordinatorDirectory,
+) -> Option<Result<HostStatus, CommandError>> {
+    directory.config.failover.as_ref()?;
+    Some(run_command(directory, Command::GetStatus, QUERY_TIMEOUT).await)
 }
 
 async fn run_with_timeout<T>(query: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {

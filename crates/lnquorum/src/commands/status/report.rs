@@ -52,6 +52,10 @@ pub struct StatusReport {
     pub watchtowers: Vec<WatchtowerRow>,
     /// Whether the node answers, or K voters are polled by a node or a gateway.
     pub has_active_node: bool,
+    /// Both hosts, as the process of a directory with the table `[failover]` sees them.
+    pub failover: Option<lnquorum_failover::HostStatus>,
+    /// Why that process has not answered.
+    pub failover_error: Option<String>,
     /// Why the node refuses every new HTLC now.
     pub current_refusal: Option<HtlcRefusal>,
     /// Why the node has refused forwards in the last minute.
@@ -269,6 +273,8 @@ impl StatusReport {
             node_channels: node.as_ref().ok().map(|node| node.channels.clone()),
             free_slot_count: health.map(|health| health.free_slot_count),
             slot_pool_error: health.and_then(|health| health.slot_pool_error.clone()),
+            failover: None,
+            failover_error: None,
             node_error: node.as_ref().err().map(|error| format!("{error:#}")),
             is_node_unresponsive: node.as_ref().is_err_and(|error| error.is::<QueryTimeout>()),
             uncertified_part_count: node.as_ref().map_or(0, |node| node.uncertified_part_count),

@@ -85,6 +85,9 @@ impl Display for StatusReport {
             "Force closes  {}",
             format_margin(self.close_margin, self.close_quorum)
         )?;
+        if let Some(hosts) = self.failover {
+            writeln!(output, "Failover      {hosts}")?;
+        }
         match self.has_current_watchtower {
             true => writeln!(output, "Watchtowers   at least one is current")?,
             false => writeln!(

@@ -35,8 +35,8 @@ The slowest pass took 12 s. The simulated ledger had no competing traffic.
 ## What became worse
 
 A close and its HTLC transaction could each pay half of the forward from any free output. Now they share the budget, and only the pool or the wallet adds to it, after a missed block.
-A forward of 100,000 sat has 64,000 sat by default, which buy about 90 sat/vB. Above that, each claim needs an output of the pool, and a watchtower no longer splits the pool in advance.
-Of 28 such forwards at 150 sat/vB, a pool of eight outputs saves all, and a pool of one output 11.
+A forward of 100,000 sat has 64,000 sat by default, which buy about 90 sat/vB. Above that, each claim needs an output of the pool.
+Of 28 such forwards at 150 sat/vB, a pool of one output at first saved only 11; see [Splitting the pool](pool-splits.md).
 
 ## Recovery
 

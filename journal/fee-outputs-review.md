@@ -26,11 +26,11 @@ An incoming budget needs no such rule, because its channel's close stops admissi
 
 The price: if an amendment raises the share between a forward's admission and its signature, that forward fails. No test runs this with the real client.
 
-### A pool with one output loses forwards that format 5 claimed (open, a documented limit)
+### A pool with one output loses forwards that format 5 claimed (fixed)
 
 Of 28 paid forwards of 100,000 sat that are due together at 150 sat/vB, with an empty wallet, most expire. Their budgets buy about 90 sat/vB, so the invariant holds.
 But format 5 split the reserve in advance and claimed all of them, and one deposit leaves a pool with one output.
-`onchain/single_pool_output_delays_capped_claims` is that case, as an expected failure. A maintenance that keeps about eight outputs in the pool would fix it.
+[Splitting the pool](pool-splits.md) fixed that later, and restored the three cases below that had been weakened for it.
 
 ## Rules
 

@@ -57,6 +57,7 @@ def check_forward(
     """
     with run_gateway_cluster() as cluster:
         set_mempool_policy(cluster)
+        cluster.call_ledger("simsetsplitrejection", True)
         double_fee_outputs(cluster)
         cluster.amend_limits(f"max_unbudgeted_sat={RESERVE_SAT}")
         directory = cluster.node_directory

@@ -217,6 +217,11 @@ impl FeeTarget {
         }
     }
 
+    /// Returns the size of the original that the transaction replaces, or 0.
+    pub fn get_evicted_vsize(&self) -> u64 {
+        self.evicted.map_or(0, |entry| entry.vsize)
+    }
+
     /// Returns the target for a child of the original, instead of a replacement.
     pub fn without_eviction(self) -> Self {
         Self {

@@ -45,6 +45,8 @@ pub(super) struct InputHolder {
     pub priority: Option<ClaimPriority>,
     /// Its change, unless BIP 431 forbids a child with a second parent.
     pub change: Option<WalletInput>,
+    /// The outputs that a claim splits off its change.
+    pub extra_change_count: usize,
     /// The spend of its change.
     pub child_txid: Option<Txid>,
     pub is_maintenance: bool,
@@ -133,7 +135,10 @@ impl Broadcaster<'_> {
             child_txid = child_txid.or(Some(spender));
             next_change = coins.find_change(&child);
         }
+        let changes =
+            (transaction.output.iter()).filter(|output| output.script_pubkey == coins.script);
         Some(InputHolder {
+            extra_change_count: changes.skip(1).count() * usize::from(is_claim),
             is_maintenance,
             txid,
             entry,
@@ -162,6 +167,7 @@ impl Broadcaster<'_> {
             is_claim: true,
             priority: None,
             change: None,
+            extra_change_count: 0,
             child_txid: None,
             is_maintenance: false,
         })

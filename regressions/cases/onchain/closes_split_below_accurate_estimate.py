@@ -1,7 +1,7 @@
 """With an accurate estimate near their caps, closes split below that estimate and miss blocks, so paid forwards expire.
 
-The wallet is empty, and the pool has 8 outputs. 28 paid forwards of 100,000 sat are due together. Blocks take the
-estimate of 143 sat/vB, which no budget buys. With `--control` they take 130, which a close with an extra output pays.
+The wallet is empty, and the reserve has one output. 28 paid forwards of 100,000 sat are due together. The estimate is
+143 sat/vB, and blocks take that. With `--control` they take 130 sat/vB, which a close with an extra output pays.
 """
 
 from onchain_harness import run_check
@@ -9,7 +9,7 @@ from reserve_scenario import Forward, check_all_claimed
 
 
 def check_forwards(cluster, is_control):
-    return check_all_claimed(cluster, [Forward(100_000)] * 28, {14: (130 if is_control else 143, 143)}, output_count=8)
+    return check_all_claimed(cluster, [Forward(100_000)] * 28, {14: (130 if is_control else 143, 143)})
 
 
 run_check(check_forwards)

@@ -1,7 +1,6 @@
-"""32 paid forwards of 100,000 sat are due together, and some expire while they wait for an output of the reserve.
+"""As `capped_claims_outnumber_outputs`, but the ledger rejects the split of the reserve's only output.
 
-The wallet and the pool are empty, so only the budgets pay. The estimate is 177 sat/vB, and blocks take 85, just below
-what the budgets buy. With `--control` the estimate is accurate.
+With `--control` blocks take 100 sat/vB.
 """
 
 from onchain_harness import run_check
@@ -9,7 +8,7 @@ from reserve_scenario import Forward, check_all_claimed
 
 
 def check_forwards(cluster, is_control):
-    return check_all_claimed(cluster, [Forward(100_000)] * 32, {14: (85, 85 if is_control else 177)}, output_count=0)
+    return check_all_claimed(cluster, [Forward(100_000)] * 28, {14: (100 if is_control else 150, 177)})
 
 
 run_check(check_forwards)

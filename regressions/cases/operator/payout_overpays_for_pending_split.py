@@ -19,6 +19,7 @@ def check_payout(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
+    cluster.call_ledger("simsetsplitrejection", True)
     cluster.call_ledger("simfund", [{"value": 30_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
     cluster.generate_blocks(1)
     maintenance_txid = start_maintenance(cluster)

@@ -19,6 +19,7 @@ def check_recovery(cluster, is_control):
     cluster.run_command(f"wallet withdraw --dir node --approval {approval}")
     peers = Peers(cluster, 1)
     (channel,) = peers.open_channels([0])
+    cluster.call_ledger("simsetsplitrejection", True)
     cluster.call_ledger("simfund", [{"value": 10_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
     cluster.generate_blocks(1)
     start_maintenance(cluster)

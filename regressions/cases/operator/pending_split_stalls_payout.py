@@ -24,6 +24,7 @@ def check_payout(cluster, is_control):
     fund_address(cluster.reserve_address, 1_000_000, 1)
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
+    cluster.call_ledger("simsetsplitrejection", True)
     cluster.call_ledger("simfund", [{"value": 2_000_000, "script_pubkey": decode_address(cluster.reserve_address)}])
     cluster.generate_blocks(1)
     start_maintenance(cluster)

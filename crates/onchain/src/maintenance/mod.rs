@@ -1,5 +1,5 @@
 //! A watchtower's maintenance of the fee outputs. It creates the missing ones from the pool, and
-//! returns retired ones and idle change to it, with one unconfirmed transaction at a time.
+//! returns retired ones and idle change to it, and splits it, with one unconfirmed transaction at a time.
 
 mod fee_limit;
 mod planner;
@@ -95,11 +95,9 @@ impl<'a> Maintainer<'a> {
         }
         let pool_inputs = request.wallet_inputs.clone();
         let transaction = backend.sign_spend(request).await?;
-        // The lease begins after the voters have answered, so that no claim waits for them.
-        let pool = self.scheduler.wallet.get_coins(Account::FeeReserve);
-        let mut lease = pool.lease_inputs(pool_inputs.iter().copied());
         let current = self.read_mempool_spends(&view).await?;
-        if lease.inputs.len() < pool_inputs.len()
+        // It leases nothing itself, so that no claim waits for a maintenance that the ledger rejects.
+        if (self.scheduler.wallet.get_coins(Account::FeeReserve)).is_any_leased(&pool_inputs)
             || current.maintenance != spends.maintenance
             || !current.held_outpoints.is_disjoint(&inputs)
         {
@@ -115,7 +113,6 @@ impl<'a> Maintainer<'a> {
             .tracker
             .submit_spend(spend, replaced_txid))
         .await?;
-        lease.record_spend();
         tracing::info!(
             txid = %transaction.compute_txid(),
             created_count = transaction.output.len() - 1,

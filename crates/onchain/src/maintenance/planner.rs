@@ -18,6 +18,16 @@ const MAX_POOL_INPUT_COUNT: usize = 64;
 /// The pool keeps the reserve's balance, up to `fee_reserve_sat`, divided by this. It pays for the
 /// claims without a budget.
 const POOL_DIVISOR: u64 = 20;
+/// The least output of the pool that is split. The parts of a smaller one would pay no high fee.
+const MIN_SPLIT_INPUT_SAT: u64 = 2_000_000;
+/// An output is split if it exceeds the pool's balance divided by this.
+const SPLIT_BALANCE_DIVISOR: u64 = 3;
+/// The divisor of a split's input, and the number of outputs with that value. A quarter remains as change.
+const SPLIT_DENOMINATIONS: [(u64, usize); 3] = [(8, 2), (16, 4), (64, 16)];
+/// The fewest outputs of a split, besides the change.
+const MIN_SPLIT_OUTPUT_COUNT: usize = 3;
+/// The most that a split pays, so that a claim which needs its input can replace it.
+const MAX_SPLIT_FEE_SAT: u64 = 25_000;
 
 /// What a new version must pay.
 #[derive(Clone, Copy, Debug)]
@@ -41,12 +51,59 @@ struct Candidate<'a> {
     max_outflow_sat: i128,
 }
 
-/// Returns the transaction that moves the reserve closest to its plan within `terms`, if any does.
+/// Returns the transaction that the reserve needs most within `terms`, if it needs any.
 pub(super) fn plan_maintenance(
     view: &ReserveView,
     terms: &FeeTerms,
     limits: &Limits,
 ) -> Option<SpendRequest> {
+    plan_fee_outputs(view, terms, limits).or_else(|| plan_pool_split(view, terms, limits))
+}
+
+/// Returns the split of an output that has much of the pool. A claim that does not confirm holds its whole
+/// input, so it must find one that is not much larger than its fee.
+fn plan_pool_split(view: &ReserveView, terms: &FeeTerms, limits: &Limits) -> Option<SpendRequest> {
+    // Without a channel or a total, the operator is probably about to withdraw the pool.
+    (view.has_open_channel && limits.fee_reserve_sat > 0).then_some(())?;
+    let min_sat = sum_values_sat(&view.pool_outputs) / SPLIT_BALANCE_DIVISOR + 1;
+    let input = (list_economic_inputs(&view.pool_outputs, view, terms).into_iter())
+        .find(|input| input.value_sat >= min_sat.max(MIN_SPLIT_INPUT_SAT))?;
+    let values_sat = Vec::from_iter(
+        (SPLIT_DENOMINATIONS.into_iter())
+            .flat_map(|(divisor, count)| vec![input.value_sat / divisor; count]),
+    );
+    (MIN_SPLIT_OUTPUT_COUNT..=values_sat.len())
+        .rev()
+        .find_map(|count| {
+            let maintenance = Maintenance {
+                pool_values_sat: values_sat[..count].to_vec(),
+                ..Maintenance::default()
+            };
+            let fee_sat = terms.compute_fee_sat(maintenance.compute_weight(1));
+            (fee_sat <= terms.max_fee_sat.min(MAX_SPLIT_FEE_SAT))
+                .then(|| build_request(maintenance, vec![input], fee_sat, limits))?
+        })
+}
+
+/// Returns `None` if the devices would refuse `fee_sat`.
+fn build_request(
+    maintenance: Maintenance,
+    wallet_inputs: Vec<WalletInput>,
+    fee_sat: u64,
+    limits: &Limits,
+) -> Option<SpendRequest> {
+    (fee_sat <= maintenance.compute_max_fee_sat(wallet_inputs.len(), limits)).then(|| {
+        SpendRequest {
+            purpose: Purpose::Maintenance(Box::new(maintenance)),
+            wallet_inputs,
+            fee_sat,
+            account: Account::FeeReserve,
+        }
+    })
+}
+
+/// Returns the transaction that moves the fee outputs closest to their plan within `terms`, if any does.
+fn plan_fee_outputs(view: &ReserveView, terms: &FeeTerms, limits: &Limits) -> Option<SpendRequest> {
     let total_sat = limits.fee_reserve_sat;
     let (pool_sat, mut existing_sat) = (
         sum_values_sat(&view.pool_outputs),
@@ -79,15 +136,7 @@ pub(super) fn plan_maintenance(
         }
     }
     let (wallet_inputs, fee_sat) = candidate.select_pool_inputs()?;
-    let maintenance = candidate.maintenance;
-    (fee_sat <= maintenance.compute_max_fee_sat(wallet_inputs.len(), limits)).then(|| {
-        SpendRequest {
-            purpose: Purpose::Maintenance(Box::new(maintenance)),
-            wallet_inputs,
-            fee_sat,
-            account: Account::FeeReserve,
-        }
-    })
+    build_request(candidate.maintenance, wallet_inputs, fee_sat, limits)
 }
 
 impl FeeTerms {

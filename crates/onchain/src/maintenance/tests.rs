@@ -162,6 +162,34 @@ fn outputs_that_back_older_htlcs_or_pay_for_a_claim_stay_unspent() {
 }
 
 #[test]
+fn output_with_over_a_third_of_the_pool_is_split_while_a_channel_is_open() {
+    for (pool_values_sat, has_open_channel, sat_per_vb, expected_count) in [
+        (&[TOTAL_SAT][..], true, 1, 22),
+        (&[TOTAL_SAT][..], true, 50, 8),
+        (&[TOTAL_SAT][..], true, 110, 0),
+        (&[TOTAL_SAT][..], false, 1, 0),
+        (&[1_999_999][..], true, 1, 0),
+        (&[TOTAL_SAT; 2][..], true, 1, 22),
+        (&[TOTAL_SAT; 3][..], true, 1, 0),
+    ] {
+        let mut view = ReserveView {
+            active_outputs: build_outputs(100, &list_default_values_sat()),
+            has_open_channel,
+            ..build_view(pool_values_sat)
+        };
+        let plan = plan_with_total(&view, build_terms(sat_per_vb), TOTAL_SAT);
+        let mut values_sat = plan.map_or(Vec::new(), |(split, ..)| split.pool_values_sat);
+        assert_eq!(values_sat.len(), expected_count, "{pool_values_sat:?}");
+        assert_eq!(plan_with_total(&view, build_terms(1), 0), None);
+        if let ([input_sat], 22) = (pool_values_sat, expected_count) {
+            values_sat.push(input_sat - values_sat.iter().sum::<u64>());
+            view.pool_outputs = build_outputs(0, &values_sat);
+            assert_eq!(plan_with_total(&view, build_terms(1), TOTAL_SAT), None);
+        }
+    }
+}
+
+#[test]
 fn replacement_pays_for_the_replaced_version() {
     let terms = FeeTerms {
         replaced_fee_sat: Some(50_000),

@@ -23,6 +23,7 @@ pub(crate) struct ReserveRecords {
     paid_channels: BTreeSet<OutPoint>,
     /// See [`ReserveView::backing_sat`].
     backing_sat: u64,
+    has_open_channel: bool,
 }
 
 /// The confirmed outputs of the fee reserve.
@@ -40,6 +41,8 @@ pub(super) struct ReserveView {
     pub pool_outputs: Vec<WalletInput>,
     /// What the pool must keep unspent for the HTLCs that are from before an upgrade, and have no budget.
     pub backing_sat: u64,
+    /// Whether a channel has an unspent funding output.
+    pub has_open_channel: bool,
     /// The outputs that another transaction than the replaced one spends in the mempool.
     pub held_outpoints: BTreeSet<OutPoint>,
 }
@@ -61,6 +64,10 @@ impl ReserveRecords {
         for state in records.keys().filter_map(|&slot| get_state(slot)) {
             let get_state_copy = |slot| get_state(slot).cloned();
             summary.backing_sat += compute_backing_sat(state, get_state_copy, scheduler, limits);
+            summary.has_open_channel = summary.has_open_channel
+                || (state.channel.as_ref()).is_some_and(|channel| {
+                    (ledger.get_unspent_output(&channel.parameters().funding_outpoint)).is_found()
+                });
             for budget in &state.budgets {
                 if budget.is_retirement() && budget.is_admitted {
                     let outpoints = budget.outputs.iter().map(|output| output.outpoint);
@@ -153,6 +160,7 @@ impl ReserveView {
             idle_change,
             pool_outputs: list_outputs(Account::FeeReserve, 1),
             backing_sat: records.backing_sat,
+            has_open_channel: records.has_open_channel,
             held_outpoints: BTreeSet::new(),
         })
     }

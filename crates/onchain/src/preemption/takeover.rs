@@ -190,6 +190,7 @@ impl Broadcaster<'_> {
         holder: &InputHolder,
     ) -> Result<bool, OnChainError> {
         let coins = self.wallet.get_coins(attempt.account);
+        let attempt = attempt.with_replaced_split(holder.extra_change_count);
         let required_sat = attempt
             .compute_fee_sat(1)
             .map(|_| attempt.compute_required_sat(1));

@@ -93,6 +93,23 @@ impl ClaimCosts {
     pub fn compute_package_weight(&self, wallet_input_count: usize) -> u64 {
         self.weight + self.parent_weight + WALLET_INPUT_WEIGHT * wallet_input_count as u64
     }
+
+    /// Returns the costs with `output_count` more change outputs of `account`. Those of the pool are fee
+    /// inputs for other claims, so they raise the cap by their weight, and it buys the same feerate.
+    pub fn with_extra_change(self, account: Account, output_count: usize) -> Self {
+        let extra_weight = TAPROOT_OUTPUT_WEIGHT * output_count as u64;
+        let extra_fee_sat = match account {
+            Account::FeeReserve => {
+                self.max_fee_sat.saturating_mul(extra_weight) / self.compute_package_weight(1)
+            }
+            Account::Wallet | Account::FeeOutput | Account::FeeChange => 0,
+        };
+        Self {
+            weight: self.weight + extra_weight,
+            max_fee_sat: self.max_fee_sat.saturating_add(extra_fee_sat),
+            ..self
+        }
+    }
 }
 
 impl ChannelClaims {
@@ -174,8 +191,7 @@ impl ChannelClaims {
             draft.add_channel_input(input.outpoint, input.value_sat, plan, key);
         }
         let mut terms = ClaimCosts {
-            weight: draft.compute_channel_weight()
-                + TAPROOT_OUTPUT_WEIGHT * self.extra_change_sat.len() as u64,
+            weight: draft.compute_channel_weight(),
             parent_weight: 0,
             parent_fee_sat: 0,
             max_fee_sat: 0,
@@ -201,7 +217,10 @@ impl ChannelClaims {
         }
         terms.max_fee_sat = compute_max_fee_sat(limits, stake_sat, wallet_paid_weight)
             .saturating_add(uncontested_fee_sat);
-        Ok((draft, terms))
+        Ok((
+            draft,
+            terms.with_extra_change(account, self.extra_change_sat.len()),
+        ))
     }
 
     /// Requires that `commitment` spends the funding output, and has every input as an output. One such

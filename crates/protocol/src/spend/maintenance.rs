@@ -1,13 +1,16 @@
-//! The transaction that creates fee outputs, and returns retired ones and their change to the pool.
+//! The transaction that creates fee outputs, returns retired ones and their change to the pool, or splits
+//! an output of the pool.
 
 use bitcoin::{Amount, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
+use super::{
+    Account, Draft, MIN_EXTRA_CHANGE_SAT, SpendRequest, WalletInput, compute_wallet_spend_weight,
+};
 use crate::fee_outputs::MIN_FEE_OUTPUT_SAT;
 use crate::{Limits, Refusal, Rule, ValidationContext};
 
-/// The most fee outputs that one transaction creates. With all inputs it stays below 100,000 vB.
+/// The most outputs that one transaction creates. With all inputs it stays below 100,000 vB.
 pub const MAX_CREATED_OUTPUT_COUNT: usize = 1_024;
 /// The least change of a maintenance transaction: the dust limit of a taproot output.
 pub const MIN_MAINTENANCE_CHANGE_SAT: u64 = 330;
@@ -23,6 +26,8 @@ pub struct Maintenance {
     pub retired_inputs: Vec<WalletInput>,
     /// The inputs from [`Account::FeeChange`].
     pub change_inputs: Vec<WalletInput>,
+    /// The values of the outputs to the pool, besides the change.
+    pub pool_values_sat: Vec<u64>,
 }
 
 impl Maintenance {
@@ -31,11 +36,15 @@ impl Maintenance {
         self.retired_inputs.iter().chain(&self.change_inputs)
     }
 
+    fn count_created_outputs(&self) -> usize {
+        self.created_values_sat.len() + self.pool_values_sat.len()
+    }
+
     /// Returns an upper bound on the weight with `pool_input_count` further inputs.
     pub fn compute_weight(&self, pool_input_count: usize) -> u64 {
         compute_wallet_spend_weight(
             pool_input_count + self.retired_inputs.len() + self.change_inputs.len(),
-            self.created_values_sat.len() + 1,
+            self.count_created_outputs() + 1,
         )
     }
 
@@ -43,6 +52,7 @@ impl Maintenance {
     pub fn compute_max_fee_sat(&self, pool_input_count: usize, limits: &Limits) -> u64 {
         let moved_sat = (self.iter_collected_inputs().map(|input| &input.value_sat))
             .chain(&self.created_values_sat)
+            .chain(&self.pool_values_sat)
             .fold(0u64, |total_sat, value_sat| {
                 total_sat.saturating_add(*value_sat)
             });
@@ -70,7 +80,7 @@ impl Maintenance {
             "a maintenance outside a recovery",
             "an active recovery plan",
         )?;
-        let output_count = self.created_values_sat.len();
+        let output_count = self.count_created_outputs();
         rule.require_at_most("created outputs", output_count, MAX_CREATED_OUTPUT_COUNT)?;
         let limits = &validation_context.settings.limits;
         let max_fee_sat = self.compute_max_fee_sat(inputs.len(), limits);
@@ -78,12 +88,25 @@ impl Maintenance {
         let mut draft = Draft::new();
         draft.add_account_inputs(cluster, Account::FeeOutput, &self.retired_inputs);
         draft.add_account_inputs(cluster, Account::FeeChange, &self.change_inputs);
-        for &value_sat in &self.created_values_sat {
-            rule.require_at_least("value_sat of a fee output", value_sat, MIN_FEE_OUTPUT_SAT)?;
-            draft.transaction.output.push(TxOut {
-                value: Amount::from_sat(value_sat),
-                script_pubkey: cluster.get_script(Account::FeeOutput).clone(),
-            });
+        for (account, values_sat, min_sat) in [
+            (
+                Account::FeeOutput,
+                &self.created_values_sat,
+                MIN_FEE_OUTPUT_SAT,
+            ),
+            (
+                Account::FeeReserve,
+                &self.pool_values_sat,
+                MIN_EXTRA_CHANGE_SAT,
+            ),
+        ] {
+            for &value_sat in values_sat {
+                rule.require_at_least("value_sat of a created output", value_sat, min_sat)?;
+                draft.transaction.output.push(TxOut {
+                    value: Amount::from_sat(value_sat),
+                    script_pubkey: cluster.get_script(account).clone(),
+                });
+            }
         }
         let change_sat = draft.complete(cluster, request.account, inputs, fee_sat, None)?;
         rule.require_at_least("change_sat", change_sat, MIN_MAINTENANCE_CHANGE_SAT)?;

@@ -60,6 +60,11 @@ impl LedgerClient {
         self.rpc.call("simsetpolicy", json!([policy])).await
     }
 
+    /// See [`super::Ledger::set_split_rejection`].
+    pub async fn set_split_rejection(&self, is_enabled: bool) -> Result<(), RpcError> {
+        (self.rpc.call("simsetsplitrejection", json!([is_enabled]))).await
+    }
+
     /// See [`super::Ledger::fund`].
     pub async fn fund(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, RpcError> {
         self.rpc.call("simfund", json!([outputs])).await

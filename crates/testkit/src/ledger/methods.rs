@@ -281,6 +281,7 @@ fn dispatch_test_call(ledger: &Ledger, method: &str, params: &[Value]) -> Result
     Ok(match method {
         "simsetbehavior" => json!(ledger.set_behavior(parse_param(params, 0)?)),
         "simsetpolicy" => json!(ledger.set_policy(parse_param(params, 0)?)),
+        "simsetsplitrejection" => json!(ledger.set_split_rejection(parse_param(params, 0)?)),
         "simfund" => json!(ledger.fund(&parse_param::<Vec<TxOut>>(params, 0)?)?),
         "simmine" => match parse_param(params, 0)? {
             block_count @ ..=MAX_MINED_BLOCK_COUNT => json!(ledger.mine(block_count)),

@@ -189,6 +189,12 @@ impl Ledger {
         self.state.write().min_feerate = Some(feerate);
     }
 
+    /// With `is_enabled`, the mempool rejects each transaction that divides one output among three
+    /// or more with its script. The fee reserve then keeps the outputs that a test has deposited.
+    pub fn set_split_rejection(&self, is_enabled: bool) {
+        self.state.write().rejects_splits = is_enabled;
+    }
+
     /// Creates `outputs` in mempool transactions paid by the faucet, and returns their outpoints.
     pub fn fund(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, Rejection> {
         faucet::fund_outputs(&mut self.state.write(), outputs)

@@ -27,6 +27,8 @@ pub(super) struct State {
     pub min_feerate: Option<FeeRate>,
     /// The height of the tip at the last rise of `Behavior::mining_sat_per_vb`.
     pub fee_rise_height: u32,
+    /// See [`super::Ledger::set_split_rejection`].
+    pub rejects_splits: bool,
     pub faucet_outpoint: OutPoint,
     acceptance_times: HashMap<Txid, Timestamp>,
 }
@@ -42,6 +44,7 @@ impl State {
             policy: MempoolPolicy::default(),
             min_feerate: None,
             fee_rise_height: 0,
+            rejects_splits: false,
             acceptance_times: HashMap::new(),
         }
     }

@@ -145,6 +145,13 @@ impl Ledger {
         if let Some(entry) = state.mempool.get_candidate(&transaction.compute_txid()) {
             return Ok(entry.clone());
         }
+        if state.rejects_splits
+            && let ([input], [_, _, _, ..]) = (&transaction.input[..], &transaction.output[..])
+            && let Some(spent) = state.get_output(&input.previous_output)
+            && (transaction.output.iter()).all(|output| output.script_pubkey == spent.script_pubkey)
+        {
+            return Err(Rejection::Malformed("split-rejected"));
+        }
         let parents = (parents.iter().map(|parent| (parent.compute_txid(), parent)))
             .filter(|(txid, _)| state.chain.get_location(*txid).is_none());
         let candidate = state.resolve_transaction(transaction, &HashMap::from_iter(parents))?;

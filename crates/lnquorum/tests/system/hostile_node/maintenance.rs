@@ -79,13 +79,25 @@ fn devices_sign_only_a_watchtowers_maintenance_within_the_caps() {
             created_values_sat,
             retired_inputs: retired_inputs.clone(),
             change_inputs: change_inputs.clone(),
+            pool_values_sat: Vec::new(),
         })),
         wallet_inputs: vec![testbed.reserve],
         fee_sat,
         account: Account::FeeReserve,
     };
     let valid = build_request(vec![3_000; 10], 5_000);
+    let build_split = |pool_values_sat, fee_sat| SpendRequest {
+        purpose: Purpose::Maintenance(Box::new(Maintenance {
+            pool_values_sat,
+            ..Maintenance::default()
+        })),
+        fee_sat,
+        ..valid.clone()
+    };
+    (watchtower.sign_spend(build_split(vec![25_000], 2_500), &Ledger::new(), 0)).unwrap();
     let invalid_requests = [
+        build_split(vec![25_000], 2_501),
+        build_split(vec![24_999], 0),
         build_request(vec![3_000; 10], 5_001),
         // The fee exceeds `max_bump_feerate_per_kw`.
         build_request(vec![RESERVE_SAT / 2], 200_000),

@@ -151,6 +151,7 @@ impl Testbed {
         fee_outputs.retain(|_| has_fee_outputs);
         let fee_output_sat = fee_outputs.iter().map(|output| output.value.to_sat()).sum();
         let outputs = [vec![deposit.clone(), deposit, reserve], fee_outputs].concat();
+        runtime.block_on(ledger.set_split_rejection(true)).unwrap();
         let outpoints = runtime.block_on(ledger.fund(&outputs)).unwrap();
         let mut testbed = Self {
             node,

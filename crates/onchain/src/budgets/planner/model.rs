@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use bitcoin::Amount;
 use bitcoin::OutPoint;
 use lnquorum_ledger::MempoolFees;
+use lnquorum_protocol::spend::Account;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::fees::FeeTarget;
 
 const MAX_FEERATE: f64 = 500.0;
 const WINDOW_BLOCKS: u32 = 13;
@@ -56,6 +58,9 @@ struct Scenario {
     reorganization: (u32, u32),
     /// Whether a wallet can pay, and the node then double-spends its input before each block.
     has_hostile_wallet: bool,
+    /// If the pool pays before the wallet, the outputs that each of its claims splits off the change. Such
+    /// a claim can exceed the cap of its budgets, and stays in the mempool.
+    pool_split_count: Option<usize>,
     /// How often the adversary broadcasts all earlier anchor spends before a block.
     replay_percent: u32,
     /// Whether replacements follow Core 31 instead of Core 29.
@@ -300,7 +305,7 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn execute_plan(&mut self, plan: Plan, claimed_id: u32, terms: &ClaimCosts) {
+    fn execute_plan(&mut self, plan: Plan, claimed_id: u32, terms: &ClaimCosts, estimate: f64) {
         let mut transaction = Transaction {
             inputs: vec![claimed_id],
             ..Transaction::default()
@@ -325,6 +330,16 @@ impl<'a> Simulation<'a> {
                     assert_eq!(paid_sat, spend.fee_sat);
                     self.signed_anchor_spends.push(transaction.clone());
                 }
+            }
+            Plan::Exhausted if let Some(count) = self.scenario.pool_split_count => {
+                let terms = terms.with_extra_change(Account::FeeReserve, count);
+                let conflict = self
+                    .find_spender(claimed_id)
+                    .map(|other| self.build_entry(other));
+                let fee_sat = FeeTarget::new(convert_feerate(estimate), conflict.as_ref(), None)
+                    .and_then(|target| target.compute_claim_fee_sat(&terms, WALLET_INPUT_WEIGHT));
+                transaction.vsize = (terms.weight + WALLET_INPUT_WEIGHT).div_ceil(4);
+                transaction.fee_sat = fee_sat.unwrap_or(0);
             }
             Plan::Exhausted if self.scenario.has_hostile_wallet => {
                 transaction.vsize = (terms.weight + WALLET_INPUT_WEIGHT).div_ceil(4);
@@ -366,7 +381,7 @@ impl<'a> Simulation<'a> {
                 &self.build_schedule(estimate, deadline - 8, &pending),
                 &pending,
             );
-            return self.execute_plan(plan, ANCHOR_ID, &terms);
+            return self.execute_plan(plan, ANCHOR_ID, &terms, estimate);
         }
         for (index, htlc) in live {
             if self.commitment_height.is_none()
@@ -387,7 +402,7 @@ impl<'a> Simulation<'a> {
             let pending = self.read_pending_claim(&inputs);
             let schedule = self.build_schedule(estimate, htlc.deadline - 4, &pending);
             let plan = plan_htlc_transaction(&[outputs], &terms, &schedule, &pending);
-            self.execute_plan(plan, claimed_id, &terms);
+            self.execute_plan(plan, claimed_id, &terms, estimate);
         }
     }
 
@@ -507,6 +522,7 @@ fn generate_scenario(generator: &mut StdRng) -> Scenario {
         replay_percent: choose(generator, &[0, 30, 100]),
         has_clusters: generator.random_bool(0.5),
         has_escalation: generator.random_bool(0.5),
+        pool_split_count: choose(generator, &[None, None, None, Some(0), Some(3), Some(16)]),
     }
 }
 
@@ -524,6 +540,7 @@ fn build_quiet_scenario(htlcs: Vec<Htlc>, feerate: f64) -> Scenario {
         outages: [0..0, 0..0],
         reorganization: (0, 0),
         has_hostile_wallet: false,
+        pool_split_count: None,
         replay_percent: 0,
         has_clusters: true,
         has_escalation: false,

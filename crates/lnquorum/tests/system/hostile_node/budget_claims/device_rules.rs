@@ -11,6 +11,42 @@ use lnquorum_testkit::script::Coordinator;
 use super::*;
 use crate::hostile_node::anchor_attacks::{Anchor, assert_broken_rule};
 
+/// The stake allows 100,000 sat. An extra output has 43 vB, and the close without it about 330.
+#[test]
+fn extra_change_of_the_pool_raises_the_cap_only_by_its_weight() {
+    let testbed = &mut start_with_daily_limit(RESERVE_SAT);
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.open_channel(1, build_terms(200_000_000)).unwrap();
+    let Purpose::Claims(claims) = Anchor::from_close(testbed, 1).build_claim() else {
+        unreachable!("an anchor spend is a claim");
+    };
+    let (state, limits) = (
+        testbed.node.get_state(1).unwrap(),
+        &testbed.node.settings.limits,
+    );
+    let weight = (claims.compute_terms(&state, limits).unwrap()).compute_package_weight(1);
+    let directory = testbed.cluster.load_coordinator(Name::Watchtower(0));
+    let mut watchtower = Coordinator::connect(&directory.unwrap()).unwrap();
+    watchtower.targets = HONEST_VOTERS.into();
+    watchtower.fetch_state(1).unwrap();
+    for output_count in [0, 1, 16] {
+        let mut sign_spend = |fee_sat| {
+            let mut claims = claims.clone();
+            claims.extra_change_sat = vec![25_000; output_count as usize];
+            let request = SpendRequest {
+                purpose: Purpose::Claims(claims),
+                wallet_inputs: vec![testbed.reserve],
+                fee_sat,
+                account: Account::FeeReserve,
+            };
+            watchtower.sign_spend(request, &Ledger::new(), 0)
+        };
+        let cap_sat = 100_000 * (weight + 172 * output_count) / weight;
+        sign_spend(cap_sat).unwrap();
+        assert_broken_rule(sign_spend(cap_sat + 1), Rule::ClaimFee);
+    }
+}
+
 #[test]
 fn only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake() {
     let testbed = &mut start_with_outputs(&[AMOUNT_SAT; 2]);

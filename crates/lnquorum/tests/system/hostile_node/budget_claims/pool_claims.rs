@@ -1,6 +1,7 @@
 //! Received payments without a budget, for which the pool pays.
 
 use super::*;
+use crate::command::wait_until;
 use crate::hostile_node::reserve_attacks::lock_wallet_in_channel;
 
 /// The close of the idle slot 2 takes the pool's only output at 7 sat/vB, and the wallet cannot pay.
@@ -70,4 +71,54 @@ fn small_deposits_do_not_make_a_claim_too_large_to_replace() {
         list_fee_inputs(&find_claim(testbed, 1, AMOUNT_SAT).unwrap()).len(),
         1
     );
+}
+
+/// Returns once a claim of one of 16 payments of 100,000 sat splits the pool's only output at 100 sat/vB, for
+/// more than its own cap. Slot 26 has a payment of `last_sat`, which is due two blocks later.
+fn start_split_above_cap(policy: MempoolPolicy, last_sat: u64) -> Testbed {
+    let mut testbed = start_with_daily_limit(RESERVE_SAT);
+    set_policy(&testbed, policy);
+    lock_wallet_in_channel(&mut testbed).unwrap();
+    let payments = (10..26).map(|slot| (slot, 100_000, INCOMING_EXPIRY));
+    for (slot, amount_sat, expiry) in payments.chain([(26, last_sat, INCOMING_EXPIRY + 2)]) {
+        (testbed.open_channel(slot, build_terms_without_balance())).unwrap();
+        (testbed.receive_update(slot, build_add(0, amount_sat * 1000, expiry, ()))).unwrap();
+        record_preimage(&mut testbed, slot, 0);
+    }
+    set_feerates(&testbed, 100, 100);
+    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
+    mine_between_passes(&mut testbed, 1);
+    wait_until("a split above the cap", || {
+        (10..26)
+            .flat_map(|slot| {
+                [
+                    find_anchor_spend(&testbed, slot),
+                    find_claim(&testbed, slot, 100_000),
+                ]
+            })
+            .flatten()
+            .any(|spend| spend.fee.to_sat() > 50_000)
+    });
+    testbed
+}
+
+#[test]
+fn split_above_the_cap_of_its_claim_follows_a_fee_rise() {
+    check_variants(POLICIES, |policy| {
+        let testbed = &mut start_split_above_cap(policy, 100_000);
+        set_feerates(testbed, 140, 140);
+        mine_between_passes(testbed, 12);
+        assert!((10..=26).all(|slot| is_claimed(testbed, slot, 100_000)));
+    });
+}
+
+/// No claim of 100,000 sat can pay 230 sat/vB, and the split's fee exceeds half of the larger payment.
+#[test]
+fn larger_claim_replaces_a_split_whose_fee_exceeds_its_cap() {
+    check_variants(POLICIES, |policy| {
+        let testbed = &mut start_split_above_cap(policy, 170_000);
+        set_feerates(testbed, 230, 230);
+        mine_between_passes(testbed, 14);
+        assert!(is_claimed(testbed, 26, 170_000));
+    });
 }

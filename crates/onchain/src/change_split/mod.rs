@@ -2,11 +2,20 @@
 //!
 //! An anchor spend needs a confirmed output of its own. While others wait, it pays its change to
 //! several outputs, so their number multiplies with each block and no separate transaction has to confirm.
+//! In the pool those outputs raise the claim's cap, so it splits at any feerate that it could pay alone.
 
+#[cfg(test)]
+mod model;
+
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use lnquorum_protocol::spend::{MAX_EXTRA_CHANGE_COUNT, MIN_EXTRA_CHANGE_SAT};
+use lnquorum_protocol::spend::{
+    Account, MAX_EXTRA_CHANGE_COUNT, MIN_EXTRA_CHANGE_SAT, WalletInput,
+};
+
+use crate::fee_payment::Attempt;
 
 /// The part of the balance that stays in one output, for a fee near its cap.
 const RETAINED_PERCENT: u64 = 25;
@@ -87,9 +96,39 @@ pub(super) fn compute_retained_sat(balance_sat: u64, is_largest: bool) -> u64 {
     balance_sat / 100 * RETAINED_PERCENT * u64::from(is_largest)
 }
 
+/// Returns the values of the outputs that `attempt` splits off the change of `inputs`: as many of
+/// `missing_sat` as they can fund, and at least `attempt.extra_change_count`.
+pub(super) fn plan_extra_change(
+    attempt: &Attempt,
+    inputs: &[WalletInput],
+    missing_sat: &[u64],
+    get_retained_sat: impl FnOnce() -> u64,
+) -> Vec<u64> {
+    let input_sat: u64 = inputs.iter().map(|input| input.value_sat).sum();
+    let (min_count, retained_sat) = (attempt.extra_change_count, LazyCell::new(get_retained_sat));
+    let plan_split = |count: usize| {
+        let split = attempt.with_extra_change(count);
+        let fee_sat = match attempt.account {
+            Account::FeeReserve => split.compute_fee_sat(1)?,
+            _ => split.compute_replaceable_fee_sat(1)?,
+        };
+        let own_fee_sat =
+            (attempt.with_extra_change(0).compute_fee_sat(1)).unwrap_or(attempt.terms.max_fee_sat);
+        let min_sat = missing_sat[count - 1].max(2 * own_fee_sat);
+        let change_sat = input_sat.checked_sub(fee_sat)?;
+        let value_sat = compute_extra_change_sat(change_sat, count, min_sat, *retained_sat)?;
+        Some(vec![value_sat; count])
+    };
+    let counts = (min_count.max(1)..=missing_sat.len()).filter(|_| inputs.len() == 1);
+    counts.rev().find_map(plan_split).unwrap_or_else(|| {
+        let fee_sat = attempt.compute_fee_sat(inputs.len()).unwrap_or(0);
+        vec![input_sat.saturating_sub(fee_sat) / (min_count as u64 + 1); min_count]
+    })
+}
+
 /// Returns the value of each of `extra_count` outputs that are split off `change_sat`, unless they
 /// would be below `min_sat` or [`MIN_EXTRA_CHANGE_SAT`]. The change keeps `retained_sat`.
-pub(super) fn compute_extra_change_sat(
+fn compute_extra_change_sat(
     change_sat: u64,
     extra_count: usize,
     min_sat: u64,

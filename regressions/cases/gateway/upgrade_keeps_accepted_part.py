@@ -13,6 +13,7 @@ from node_harness import poll_until
 from onchain_harness import WATCHTOWER_NAMES, run_check
 from peer import NODE, PEER, build_addition, build_fulfillment
 
+IS_UPGRADE = "--upgrade" in sys.argv
 # The smallest default output that suffices for half of the part.
 BUDGET_SAT = 256_000
 
@@ -35,17 +36,20 @@ def check_budget(cluster, is_control):
         reserve = cluster.get_status()["fee_reserve"] or {}
         return reserve.get("fee_output_sat", 0) - reserve.get("free_sat", 0)
 
-    for _ in range(12):
-        if poll_until(get_bound_sat, 2):
-            break
-        cluster.call_ledger("simmine", 1)
-    bound_sat = get_bound_sat()
+    def mine_until_bound(expected_sat, block_count):
+        for _ in range(block_count):
+            if poll_until(lambda: get_bound_sat() == expected_sat, 2):
+                return expected_sat
+            cluster.call_ledger("simmine", 1)
+        return expected_sat if poll_until(lambda: get_bound_sat() == expected_sat, 30) else get_bound_sat()
+
+    # After an upgrade, a refused budget can retire an output, which is bound until a maintenance confirms.
+    bound_sat = mine_until_bound(BUDGET_SAT, 24 if IS_UPGRADE else 12)
     channel.commit_updates(NODE, build_fulfillment(0))
-    poll_until(lambda: not get_bound_sat(), 10)
-    got = [bound_sat, get_bound_sat()]
+    got = [bound_sat, mine_until_bound(0, 24 if IS_UPGRADE else 0)]
     return got == [BUDGET_SAT, 0], f"{BUDGET_SAT} sat bound, and 0 after the fulfillment", got
 
 
-if "--upgrade" in sys.argv:
+if IS_UPGRADE:
     os.environ["LNQUORUM_BIN"] = os.environ["LNQUORUM_OLD_BIN"]
 run_check(check_budget)

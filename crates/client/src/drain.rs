@@ -96,7 +96,22 @@ impl Client {
         self.list_preimages_from(voters.len()).await?;
         let checks = voters.iter().map(|voter| self.check_voter_current(voter));
         join_all(checks).await.into_iter().collect::<Result<()>>()?;
+        self.relay_close_requests(voters).await;
         Ok(table_driver)
+    }
+
+    /// A force close ends with the votes of a close quorum, but the seals need it on all `voters`.
+    /// The check of the seals reports one that a voter refuses.
+    async fn relay_close_requests(&self, voters: VoterSet) {
+        let entries = self.shared.slots.list_entries().into_iter();
+        let requests = entries
+            .filter(|(slot, _)| !self.cluster().is_resolved_before_rotation(*slot))
+            .filter_map(|(_, entry)| entry.data.lock().close_request.clone());
+        let calls = requests.flat_map(|request| {
+            (voters.iter())
+                .map(move |voter| self.request(voter, Request::VoteClose(request.clone())))
+        });
+        join_all(Vec::from_iter(calls)).await;
     }
 
     async fn check_voters_ready(&self, voters: VoterSet) -> Result<()> {

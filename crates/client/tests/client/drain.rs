@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
+use lnquorum_protocol::history::HistoryResponse;
 use lnquorum_protocol::{Missing, Request, Response};
 use tokio::time::timeout;
 
@@ -46,4 +47,29 @@ async fn drain_names_a_sealed_voter() {
         .await
         .unwrap_err();
     assert!(error.to_string().contains("voter 3 is sealed"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_gives_a_force_close_to_the_voter_that_has_missed_it() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.lock_host(6).drops_requests = true;
+    channel.client.force_close(channel.slot).await.unwrap();
+    channel.client.shut_down().await;
+    cluster.lock_host(6).drops_requests = false;
+    for voter in 0..7 {
+        // These voters have no store, which would answer that request.
+        cluster.set_hook(voter, |request, response| {
+            Some(match request {
+                Request::History(_) => {
+                    Response::History(HistoryResponse::Progress(Default::default()))
+                }
+                _ => response,
+            })
+        });
+    }
+    let client = cluster.start_node(&log).await;
+    client.drain(VoterSet::EMPTY, DRAIN_TIMEOUT).await.unwrap();
+    let seal = cluster.lock_host(6).voter.build_seal(&[]).unwrap();
+    assert_eq!(seal.slots[&channel.slot].sign_watermark, Some(0));
 }

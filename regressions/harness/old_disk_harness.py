@@ -14,13 +14,14 @@ CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 1_000_000, 50_000
 class OldDiskDeployment:
     """Opens the channels, and stops every participant."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, max_slot_count=1000, copies_all_voters=False):
         self.cluster = cluster
-        cluster.set_up(slot_pool_size=4, limits="max_slot_count = 1000\n")
+        cluster.set_up(slot_pool_size=4, limits=f"max_slot_count = {max_slot_count}\n")
+        self.copied_names = cluster.voters if copies_all_voters else DEVICES
         cluster.start_all()
         self.peers = Peers(cluster, 2)
         self.channels = self.peers.open_channels([0])
-        for name in DEVICES:
+        for name in self.copied_names:
             cluster.stop_process(name)
             shutil.copytree(cluster.directory / name, cluster.directory / f"{name}.old")
             cluster.start_participant(name)
@@ -41,7 +42,7 @@ class OldDiskDeployment:
         require_true(retry_until(is_closed, 30, 0.5), "the peers did not close")
 
     def start_devices(self, uses_old_disks):
-        for name in DEVICES:
+        for name in self.copied_names:
             if uses_old_disks:
                 shutil.rmtree(self.cluster.directory / name)
                 (self.cluster.directory / f"{name}.old").rename(self.cluster.directory / name)

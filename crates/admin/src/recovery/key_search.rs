@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bitcoin::{BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
@@ -76,6 +76,8 @@ pub(super) struct KeySearch<'a> {
     /// The resolver sweeps these.
     recorded_slots: BTreeSet<Slot>,
     slot_count: Slot,
+    /// The `slot_count` once the search has found a channel that the devices do not know.
+    max_slot_count: Slot,
     cache: KeyCache,
     /// Compressed, by slot.
     payment_basepoints: Vec<[u8; 33]>,
@@ -90,14 +92,15 @@ pub(super) struct KeySearch<'a> {
 }
 
 impl<'a> KeySearch<'a> {
-    pub fn new(recovery: &'a Recovery, slot_count: Slot) -> Self {
+    pub fn new(recovery: &'a Recovery, slot_counts: RangeInclusive<Slot>) -> Self {
         Self {
             recovery,
             client: &recovery.client,
             rpc: recovery.follower.get_rpc(),
             devices: recovery.devices,
             recorded_slots: (recovery.iter_channels().map(|(state, _)| state.slot)).collect(),
-            slot_count,
+            slot_count: *slot_counts.start(),
+            max_slot_count: *slot_counts.end(),
             cache: KeyCache {
                 directory: recovery.data_directory.clone(),
                 source: (*recovery.cluster().id(), recovery.devices),
@@ -118,7 +121,7 @@ impl<'a> KeySearch<'a> {
         }
         if let Err(error) = self.resume_search().await {
             tracing::warn!(%error, "cannot continue the earlier search by key; repeating it");
-            self = Self::new(self.recovery, self.slot_count);
+            self = Self::new(self.recovery, self.slot_count..=self.max_slot_count);
         }
         let (mut finished_tip, mut last_error) = (None, None);
         loop {
@@ -155,18 +158,13 @@ impl<'a> KeySearch<'a> {
         if cursor.block_hashes.range(oldest_height..).next().is_none() {
             return Ok(());
         }
+        (cursor.balances.into_iter()).for_each(|balance| self.insert_balance(balance));
         let slot_count = self.slot_count.min(cursor.slot_count);
         while (self.payment_basepoints.len() as Slot) < slot_count {
             self.add_next_batch(slot_count).await?;
         }
         let block_hashes = cursor.block_hashes.into_iter();
         (self.block_hashes).extend(block_hashes.map(|(height, hash)| (height, hash.0)));
-        (self.balances).extend(
-            cursor
-                .balances
-                .into_iter()
-                .map(|balance| (balance.outpoint, balance)),
-        );
         self.search_blocks(&tip).await
     }
 
@@ -260,9 +258,16 @@ impl<'a> KeySearch<'a> {
                 outpoint,
                 value_sat: output.value.to_sat(),
             };
-            self.balances.insert(outpoint, balance);
+            self.insert_balance(balance);
         }
         Ok(())
+    }
+
+    fn insert_balance(&mut self, balance: RemoteBalance) {
+        if !self.recorded_slots.contains(&balance.slot) {
+            self.slot_count = self.max_slot_count;
+        }
+        self.balances.insert(balance.outpoint, balance);
     }
 
     /// The UTXO set has already been searched for the slots below `scanned_slot_count`.

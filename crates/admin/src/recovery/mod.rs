@@ -53,6 +53,8 @@ pub struct Recovery {
     follower: Follower,
     devices: DeviceSet,
     lost_devices: DeviceSet,
+    /// The devices that have not caught up since their start, so that their disks may be old.
+    starting_devices: DeviceSet,
     limits: DeviceLimits,
     /// The merged records of the devices, in slot order. Frozen devices add none.
     records: Vec<SlotRecord>,
@@ -92,7 +94,7 @@ impl Recovery {
         follower: Follower,
         key: PublicIdentity,
     ) -> Result<Self, AdminError> {
-        let (devices, lost_devices) = wait_until_frozen(&client, key).await?;
+        let [devices, lost_devices, starting_devices] = wait_until_frozen(&client, key).await?;
         let epoch_flags =
             join_all(devices.iter().map(|device| has_node_epoch(&client, device))).await;
         let mut recovery = Self {
@@ -101,6 +103,7 @@ impl Recovery {
             follower,
             devices,
             lost_devices,
+            starting_devices,
             records: Vec::new(),
             misfunded_slots: BTreeSet::new(),
             refused_slots: BTreeSet::new(),
@@ -285,11 +288,12 @@ async fn read_status(client: &Client, device: VoterIndex) -> Option<VoterStatus>
     }
 }
 
-/// Returns the K devices that are frozen for `key`, and those of them that have lost their state.
+/// Returns the K devices that are frozen for `key`, those of them that have lost their state, and those
+/// that have not caught up.
 async fn wait_until_frozen(
     client: &Client,
     key: PublicIdentity,
-) -> Result<(DeviceSet, DeviceSet), AdminError> {
+) -> Result<[DeviceSet; 3], AdminError> {
     let threshold = client.cluster().threshold();
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     loop {
@@ -322,11 +326,17 @@ async fn wait_until_frozen(
             set.len() == usize::from(threshold.k())
                 && DeviceSet::from_iter(list_members(*set)) == *set
         }) {
-            let has_lost_state = |device: &u8| {
-                (statuses[usize::from(*device)].as_ref())
-                    .is_some_and(|status| status.has_lost_state)
+            let select_devices = |is_selected: fn(&VoterStatus) -> bool| {
+                let get_status = |device: &u8| statuses[usize::from(*device)].as_ref();
+                (devices.iter())
+                    .filter(|device| get_status(device).is_some_and(is_selected))
+                    .collect()
             };
-            return Ok((devices, devices.iter().filter(has_lost_state).collect()));
+            return Ok([
+                devices,
+                select_devices(|status| status.has_lost_state),
+                select_devices(|status| status.reporters.is_some()),
+            ]);
         }
         if Instant::now() >= deadline {
             return Err(AdminError::Unavailable(format!(

@@ -1,6 +1,7 @@
 //! Channels whose opening a frozen device voted on, but none saw certified. Other voters may have
 //! certified it. Only the peer can close such a channel, and the search by key sweeps that close.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use lnquorum_client::SlotRecord;
@@ -9,13 +10,32 @@ use lnquorum_protocol::{Operation, Slot, SlotState};
 use super::{FundingStatus, Recovery};
 use crate::AdminError;
 
+/// The slots after the last record that every default search includes.
+const MARGIN_SLOT_COUNT: Slot = 16_384;
+
 impl Recovery {
-    /// Returns the slot count of the search by key, which includes each pending opening. The default is
-    /// all slots, because K old disks look intact, and lack every later channel.
-    pub(super) fn count_searched_slots(&self, requested_count: Option<Slot>) -> Slot {
-        let last_opening = self.iter_pending_openings().last();
-        (requested_count.unwrap_or_else(|| self.limits.get_limits().max_slot_count))
-            .max(last_opening.map_or(0, |record| record.slot.saturating_add(1)))
+    /// Returns the first and the largest slot count of the search by key. Both include each pending opening.
+    ///
+    /// An old disk looks intact, and lacks every later channel. So the default is all slots, unless more
+    /// than K voters have confirmed each device's records since its start. A margin then remains, in case
+    /// all of those were restored together.
+    pub(super) fn count_searched_slots(
+        &self,
+        requested_count: Option<Slot>,
+    ) -> RangeInclusive<Slot> {
+        let count_slots =
+            |last: Option<&SlotRecord>| last.map_or(0, |last| last.slot.saturating_add(1));
+        let max_count = (requested_count
+            .unwrap_or_else(|| self.limits.get_limits().max_slot_count))
+        .max(count_slots(self.iter_pending_openings().last()));
+        let are_records_confirmed = self.lost_devices.is_empty()
+            && self.starting_devices.is_empty()
+            && self.cluster().quorums().close > self.devices.len();
+        if requested_count.is_some() || !are_records_confirmed {
+            return max_count..=max_count;
+        }
+        let first_count = count_slots(self.records.last()).saturating_add(MARGIN_SLOT_COUNT);
+        first_count.min(max_count)..=max_count
     }
 
     pub(super) fn iter_pending_openings(&self) -> impl Iterator<Item = &SlotRecord> {

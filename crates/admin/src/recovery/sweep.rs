@@ -32,7 +32,7 @@ pub struct SweepOptions {
     pub drains_early: bool,
     /// Whether that early payout includes the fee reserve, except the budgets of unresolved HTLCs.
     pub drains_reserve: bool,
-    /// The key slots to search; by default all. The slot of each pending opening is searched too.
+    /// The key slots to search; by default all that the devices may not know. The slot of each pending opening is searched too.
     pub slot_count: Option<Slot>,
 }
 
@@ -83,8 +83,8 @@ impl Recovery {
         report: impl FnMut(&Progress),
     ) -> Result<Progress, AdminError> {
         let (sender, search_progress) = watch::channel(None);
-        let slot_count = self.count_searched_slots(options.slot_count);
-        let search = KeySearch::new(self, slot_count).run(sender);
+        let slot_counts = self.count_searched_slots(options.slot_count);
+        let search = KeySearch::new(self, slot_counts).run(sender);
         let result = tokio::select! {
             biased;
             result = self.run_sweep(options, search_progress, report) => result,

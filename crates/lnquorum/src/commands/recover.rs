@@ -90,8 +90,8 @@ struct SweepArgs {
     /// address is then asked to force close.
     #[arg(long, value_name = "DIR")]
     node_dir: Option<PathBuf>,
-    /// The key slots to search for channels without a record [default: max_slot_count]. 0 suffices if
-    /// no device has a lost or old disk.
+    /// The key slots to search for channels without a record [default: max_slot_count if a disk may be
+    /// lost or old, else 16384 beyond the last record]. 0 suffices if no disk is.
     #[arg(long, value_name = "COUNT")]
     slot_count: Option<u32>,
 }

@@ -13,4 +13,6 @@ The hash could then be paid again.
 
 **Not covered.** A session that stays connected; see [its fix](claimed_payment_is_sent_again.md).
 
-**Test.** The regression case of this name.
+**Removed later,** because that fix covers a reconnection too.
+
+**Test.** The regression case of this name, which now requires the reestablishment, and that the hash is paid once.

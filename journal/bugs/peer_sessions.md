@@ -15,7 +15,9 @@
 - Skipping the precheck without asking the voters. A logged step cannot be withdrawn, so their refusal would close the incoming channel.
 - A timeout on `channel_ready` at our own depth. The peer's `minimum_depth` is not stored, and each disconnect interrupts its other channels. It is due at 144 confirmations.
 
-**Not changed.** A channel with one of our own payments in flight is still reestablished only with our own ledger view, because the peer could fail a payment that it has claimed.
-A write-off and a forward that ends on chain wait for that view too, because only the resolver finds their evidence.
+**The rest of that kind** was fixed later. Write-offs, probes and the cancellation of tickets use the higher of the node's and K voters' heights, and a lagging node polls the preimages that watchtowers record.
+A channel with one of our payments in flight no longer waits for our view before its reestablishment: since [a later fix](claimed_payment_is_sent_again.md), the voters decide whether a payment has failed.
+Only a forward that times out on chain, and is too large to write off, still waits, because only the resolver finds its evidence. It costs the incoming channel after an outage of about 30 blocks.
+Tests: `node/lagging_node_misses_forward_outcomes`, `gateway/lagging_gateway_refuses_write_off` and `client_without_a_ledger_view_writes_off_a_forward_and_sends_a_probe`.
 
 **Tests.** The cases `node/{revocation,commitment,closing_sig}_before_disconnect_is_discarded`, `node_ledger_outage_blocks_fail_back`, `gateway/ledger_outage_blocks_fail_back`, `opening_channel_awaits_reestablish_forever` and `exhausted_channel_fails_as_node`.

@@ -28,9 +28,15 @@ Of 1,100 invoices that were paid at once, the node settled 763 and failed the re
 The gateway fetches a point again if a device has connected since the first fetch, as after a restart, and two devices cannot give one. With one link delayed past the restart, the test failed in 2 of 2 runs.
 It now cuts one device and both witnesses, which leaves no update quorum either, and passed with that delay.
 
-## Open
+## Later fixes
 
-- While devices are frozen, each pass of a watchtower waits one request timeout for an unpublished receipt.
-- A hostile node can fill the table with receipts that nobody can decrypt. They stay until their parts end, and it chooses their expiries. By reading only.
-- A part below 6,000 sat has no highest expiry, so on a closed channel it counts against `max_unbudgeted_sat` for as long as its payer chooses. By reading only.
-- Format 5 recorded a preimage for one channel at a time. If its node crashed between those writes and never starts after the upgrade, a watchtower claims only the recorded parts, because only a node converts receipts. By reading only.
+The first row was seen, and the others were found by reading.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| While devices were frozen, each pass of a watchtower waited one request timeout for an unpublished receipt. | A write ends as soon as the frozen voters leave no quorum. | `watchtower_does_not_wait_for_frozen_devices_to_store_a_receipt` |
+| A hostile node could fill the table with receipts that nobody can decrypt, and choose their expiries. | The limit counts only the current node key's receipts, and voters require that key in a new one. So replacing the key frees the table. | `replaced_key_takes_no_space_of_its_successor` |
+| A part below 6,000 sat had no highest expiry, so on a closed channel it counted against `max_unbudgeted_sat` for as long as its payer chose. | It has the limit of a part with a budget. A restored HTLC far beyond that stops counting too. | `part_without_a_budget_is_refused_beyond_twice_the_expiry_distance` |
+| If a node of format 5 crashed between its records on two channels, and none started after the upgrade, a watchtower claimed only the recorded parts. | A watchtower reads the old receipts until none is left, and completes each payment that has a record. A recovery does not. | `watchtower_completes_a_partly_recorded_payment_of_format_5` |
+
+**Rejected for the full table:** letting a successor remove the receipts that it cannot decrypt. After a planned replacement of the key, a watchtower may be publishing one of them.

@@ -13,7 +13,7 @@ from wire_htlcs import process_until_idle
 from wire_setup import get_summary, open_ready_channel
 
 
-def check_payment(cluster, is_control, is_approved):
+def check_payment(cluster, is_control, is_approved, reconnects=False):
     replies, is_frozen = {}, False
 
     def handle_call(call, forward_call):
@@ -46,6 +46,14 @@ def check_payment(cluster, is_control, is_approved):
         transactions = [first.peer.signed_commitments[number].hex(), first.build_htlc_claim(htlc, preimage)]
         cluster.call_ledger("simminetransactions", transactions)
         cluster.wait_for_voters()
+    if reconnects:
+        height = cluster.get_height()
+
+        def has_voter_heights():
+            return all(voter["ledger_height"] == height for voter in cluster.call_node("get_info")["health"]["voters"])
+
+        wait_until(has_voter_heights, "a node that knows the voters' height")
+        first.reestablish_channel()
     send_failure(first, 0)
     first.send_commitment()
     process_until_idle(first)

@@ -1,13 +1,15 @@
 //! What the voters' ledger views allow, where that differs from the client's own view.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{FeeRate, OutPoint};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
-use lnquorum_protocol::{Missing, Refusal, Settings, Transition, ValidationContext};
+use lnquorum_protocol::{Missing, Refusal, Settings, SlotState, Transition, ValidationContext};
 
 use crate::Client;
 use crate::options::StaleLedger;
+use crate::steps::precheck::StateOverlay;
 
 /// How long a slot's steps need the client's own view after the voters have not passed one.
 const VOTER_CHECK_BACKOFF: Duration = Duration::from_secs(10);
@@ -17,19 +19,20 @@ const VOTER_CHECK_BACKOFF: Duration = Duration::from_secs(10);
 pub(crate) enum LinkVerifier {
     /// The client's view has passed it.
     Client,
-    /// It needs only the absence of a claim, which the client's view is too old to show.
+    /// It needs only a height or the absence of a claim, which the client's view is too old to show.
     Voters,
 }
 
 /// Presents `ledger` as if it lacked no block, so a spend that it lacks does not exist.
 struct PresumedLedger<'a> {
     ledger: &'a dyn LedgerView,
+    height: Option<u32>,
     now_s: u64,
 }
 
 impl LedgerView for PresumedLedger<'_> {
     fn get_height(&self) -> Option<u32> {
-        self.ledger.get_height()
+        self.height
     }
 
     fn get_tip_time_s(&self) -> Option<u64> {
@@ -64,23 +67,45 @@ impl Client {
         settings: &Settings,
         transition: &Transition,
     ) -> Result<LinkVerifier, Refusal> {
-        let lacks_fresh_quorum = self.lacks_fresh_quorum(0);
+        self.check_links_with(settings, transition, None)
+    }
+
+    /// [`Self::check_links`] as if the slot of `overlay` had that state.
+    pub(crate) fn check_links_with(
+        &self,
+        settings: &Settings,
+        transition: &Transition,
+        overlay: Option<Arc<SlotState>>,
+    ) -> Result<LinkVerifier, Refusal> {
+        let (lacks_fresh_quorum, height) = (self.lacks_fresh_quorum(0), self.get_highest_height());
         self.with_validation_context(settings, |validation_context| {
-            let check_with = |ledger: &dyn LedgerView| {
-                transition.check_links(&ValidationContext {
-                    ledger,
-                    ..*validation_context
-                })
+            let ValidationContext {
+                ledger,
+                now_s,
+                states,
+                ..
+            } = *validation_context;
+            let overlay = overlay.map(|state| StateOverlay { states, state });
+            let states = overlay.as_ref().map_or(states, |overlay| overlay);
+            let with_ledger = |ledger| ValidationContext {
+                ledger,
+                states,
+                ..*validation_context
             };
-            transition.check_probe_expiries(validation_context)?;
-            let verifier = match transition.check_links(validation_context) {
+            let presumed_ledger = PresumedLedger {
+                ledger,
+                height,
+                now_s,
+            };
+            transition.check_probe_expiries(&with_ledger(&presumed_ledger))?;
+            let verifier = match transition.check_links(&with_ledger(ledger)) {
                 Err(Refusal::NotYet(Missing::Ledger)) if self.may_ask_voters(transition) => {
-                    let ValidationContext { ledger, now_s, .. } = *validation_context;
-                    check_with(&PresumedLedger { ledger, now_s }).map(|()| LinkVerifier::Voters)
+                    let result = transition.check_links(&with_ledger(&presumed_ledger));
+                    result.map(|()| LinkVerifier::Voters)
                 }
                 result => result.map(|()| LinkVerifier::Client),
             }?;
-            match lacks_fresh_quorum.then(|| check_with(&StaleLedger)) {
+            match lacks_fresh_quorum.then(|| transition.check_links(&with_ledger(&StaleLedger))) {
                 Some(Err(refusal @ Refusal::NotYet(Missing::Ledger))) => Err(refusal),
                 _ => Ok(verifier),
             }

@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    Channel, HtlcPreimage, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, PreimageHeights,
-    Refusal, Request, Response, Rule, Settlement, Slot, SlotState, Source, check_funding,
+    HtlcPreimage, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, PreimageHeights, Refusal,
+    Request, Response, Rule, Settlement, Slot, SlotState, Source, check_funding,
 };
 use tokio::time::{Instant, sleep};
 
@@ -137,18 +137,6 @@ impl Client {
         self.get_settings().limits.min_expiry_gap_blocks / 2 + SETTLEMENT_MARGIN_BLOCKS + 1
     }
 
-    /// Tells whether a ledger view that is not behind K voters shows no spend of the funding output.
-    pub fn is_funding_unspent(&self, channel: &Channel) -> bool {
-        let (ledger, outpoint) = (
-            &self.shared.options.ledger,
-            &channel.parameters().funding_outpoint,
-        );
-        let height = ledger.get_height();
-        height.is_some()
-            && height >= self.get_confirmed_height()
-            && ledger.get_spend(outpoint).is_absent()
-    }
-
     /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every
     /// watchtower and every recovery then finds them. No step or close of the channel delays it.
     pub async fn record_preimages(&self, slot: Slot, preimages: &[HtlcPreimage]) -> Result<()> {
@@ -185,9 +173,16 @@ impl Client {
     ) -> Result<()> {
         let mut exchange = Exchange::start(self, self.list_voters(), request);
         let (deadline, mut missing_count) = (self.compute_deadline(), voter_count);
+        let mut unfrozen_count = self.list_voters().len();
         while missing_count > 0 {
+            if unfrozen_count < voter_count {
+                let reason =
+                    format_args!("expected {expected}, but too many voters are frozen or sealed");
+                return Err(ClientError::from_unavailable(reason));
+            }
             match exchange.require_response(deadline, expected).await? {
                 (_, Response::Recorded) => missing_count -= 1,
+                (_, Response::Refused(Refusal::Frozen)) => unfrozen_count -= 1,
                 (voter, _) => exchange.schedule_retry(voter),
             }
         }

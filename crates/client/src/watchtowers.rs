@@ -115,6 +115,11 @@ impl Client {
         heights.into_iter().nth_back(self.get_signer_count() - 1)
     }
 
+    /// Returns the higher of this client's and K voters' ledger heights, because its own bitcoind can lag or fail.
+    pub fn get_highest_height(&self) -> Option<u32> {
+        (self.shared.options.ledger.get_height()).max(self.get_confirmed_height())
+    }
+
     /// Returns the `open_height` of a new channel. With only a lagging `ledger_height`, its funding
     /// would time out early.
     pub fn select_open_height(&self, ledger_height: u32) -> u32 {

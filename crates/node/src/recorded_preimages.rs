@@ -4,16 +4,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::Source;
+use lnquorum_protocol::ledger::LedgerView;
 use tokio::time::sleep;
 
 use crate::channel::Outcome;
 use crate::node::Node;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Reads the recorded preimages at the start, and while the node's ledger view is behind the voters'.
+/// Only a watchtower then sees the next peer's claim on the ledger.
+pub(crate) async fn restore_recorded_preimages(node: Arc<Node>) {
+    load_preimages(&node).await;
+    while !node.client.is_fenced() {
+        let voter_height = node.client.get_confirmed_height();
+        sleep(POLL_INTERVAL).await;
+        if node.follower.get_height() < voter_height {
+            load_preimages(&node).await;
+        }
+    }
+}
 
 /// Gives the resolver all recorded preimages, and fulfills the forwards among them upstream. No state
 /// has such a preimage if the next peer disconnected before it signed its fulfillment.
-pub(crate) async fn restore_recorded_preimages(node: Arc<Node>) {
+async fn load_preimages(node: &Node) {
     let listing = loop {
         match node.onchain.load_preimages(&node.client).await {
             Ok(listing) => break listing,

@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Backing, ChargeSubject, Evidence, LiveHtlc, Route, Slot, SlotState, Source,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::channel::{Input, Offer, Outcome};
 use crate::node::Node;
@@ -23,6 +22,7 @@ use crate::node::Node;
 const WRITE_OFF_MARGIN_BLOCKS: u32 = 6;
 /// The longest time between two passes. It is less than the validity of a charge.
 const PASS_INTERVAL: Duration = Duration::from_secs(60);
+const VOTER_HEIGHT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
 
 /// Resolves the stalled routes of all channels after each block.
@@ -101,14 +101,17 @@ async fn follow_pending_routes(node: &Node) {
 }
 
 /// Waits for a height other than `last_height`, or for [`PASS_INTERVAL`], and returns the height.
+/// That is the voters' while the node's bitcoind lags or fails.
 async fn wait_for_pass(node: &Node, last_height: &mut Option<u32>) -> u32 {
-    let (mut changes, mut is_due) = (node.follower.subscribe_changes(), false);
+    let (mut changes, started_at) = (node.follower.subscribe_changes(), Instant::now());
     loop {
-        match node.follower.get_height() {
-            Some(height) if is_due || Some(height) != *last_height => {
+        match node.client.get_highest_height() {
+            Some(height)
+                if Some(height) != *last_height || started_at.elapsed() >= PASS_INTERVAL =>
+            {
                 return *last_height.insert(height);
             }
-            _ => is_due |= timeout(PASS_INTERVAL, changes.changed()).await.is_err(),
+            _ => drop(timeout(VOTER_HEIGHT_POLL_INTERVAL, changes.changed()).await),
         }
     }
 }

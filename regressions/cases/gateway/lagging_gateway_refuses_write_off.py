@@ -1,4 +1,4 @@
-"""A gateway whose bitcoind lags or fails must answer a valid write_off_htlc with UNAVAILABLE, not FAILED_PRECONDITION.
+"""A gateway whose bitcoind lags or fails must accept a write_off_htlc that is valid at the voters' height.
 
 The caller drops a refused update, and the incoming HTLC then expires. The forward expired 2 blocks before the tip.
 --failing: the bitcoind answers every call with error -28 instead of lagging. --control: it has no fault.
@@ -7,6 +7,7 @@ The caller drops a refused update, and the incoming HTLC then expires. The forwa
 import sys
 import time
 
+from checks import wait_until
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from ledger_faults import FaultyLedger
@@ -36,13 +37,14 @@ def check_write_off():
         cluster.mine_blocks(3)
         time.sleep(1)
         request = {"changes": [{"write_off_htlc": 0}]}
-        status, detail = gateway.call_once("UpdateRoutes", slot=incoming.slot, **request)
-        ledger.fixed_tip, ledger.is_warming_up = None, False
-        # The same request succeeds at the same height once the fault has ended.
-        cluster.call_gateway("ListOutputs")
-        incoming.call_slot("UpdateRoutes", **request)
-        actual = status if status == "OK" else f"{status} ({detail}) at height {cluster.get_height()}"
-        return status in ("OK", "UNAVAILABLE"), "OK, at once or after UNAVAILABLE", actual
+        results = []
+
+        def is_answered():
+            results.append(gateway.call_once("UpdateRoutes", slot=incoming.slot, **request))
+            return results[-1][0] != "UNAVAILABLE"
+
+        wait_until(is_answered, "another status than UNAVAILABLE")
+        return results[-1][0] == "OK", "OK, at once or after UNAVAILABLE", results[-1]
 
 
 run_check(check_write_off)

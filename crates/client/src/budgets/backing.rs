@@ -109,6 +109,14 @@ impl Client {
     pub fn request_allowance(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
         let latest = self.check_incoming_htlc(state, htlc)?;
         if !needs_budget(htlc.amount_msat) {
+            // As for a budget. On a closed channel, the part counts until its expiry.
+            let height = (self.get_highest_height()).ok_or(Refusal::from(Missing::Ledger))?;
+            (Rule::FeeReserve.require_at_most(
+                "blocks until the incoming expiry",
+                htlc.cltv_expiry.saturating_sub(height),
+                2 * self.get_settings().limits.max_expiry_distance_blocks,
+            ))
+            .map_err(Refusal::from)?;
             return self.count_unbudgeted(&latest, htlc, htlc.amount_msat);
         }
         let source = Source {

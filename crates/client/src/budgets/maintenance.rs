@@ -68,8 +68,11 @@ impl Client {
         let mut version = self.wait_for_pass(None).await;
         let mut unbacked_slots = Vec::from_iter(self.list_states().iter().map(|state| state.slot));
         loop {
+            let max_distance_blocks =
+                CONFLICT_DISTANCE_FACTOR * self.get_settings().limits.max_expiry_distance_blocks;
+            let height = self.get_highest_height().unwrap_or(version.0);
             let slots = self.with_index(|index| {
-                index.unbudgeted.remove_expired(version.0);
+                index.unbudgeted.remove_expired(height, max_distance_blocks);
                 index.allocator.list_slots()
             });
             for slot in slots.unwrap_or_default() {

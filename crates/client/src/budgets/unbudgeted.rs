@@ -78,9 +78,11 @@ impl UnbudgetedHtlcs {
     }
 
     /// Stops counting the HTLCs that expired long before `height`, such as those of closed channels.
-    pub fn remove_expired(&mut self, height: u32) {
+    /// So it does for those beyond `max_distance_blocks`, which are neither forwarded nor settled.
+    pub fn remove_expired(&mut self, height: u32, max_distance_blocks: u32) {
         let expired = self.htlcs.extract_if(.., |_, htlc| {
             height > htlc.cltv_expiry.saturating_add(EXPIRY_MARGIN_BLOCKS)
+                || htlc.cltv_expiry.saturating_sub(height) > max_distance_blocks
         });
         for (_, htlc) in Vec::from_iter(expired) {
             self.replace_amount(htlc.peer_id, htlc.amount_sat, 0);
@@ -119,9 +121,13 @@ mod tests {
         assert!(try_admit(htlcs, 0, 0));
         htlcs.remove_ended(0, |htlc_id| htlc_id == 7);
         assert!(try_admit(htlcs, 4, 0) && !try_admit(htlcs, 4, 1));
-        htlcs.remove_expired(644);
+        htlcs.remove_expired(644, 0);
+        htlcs.remove_expired(100, 400);
         assert!(!try_admit(htlcs, 4, 1));
-        htlcs.remove_expired(645);
+        htlcs.remove_expired(645, 400);
+        assert_eq!(htlcs.total_sat, 0);
+        assert!(try_admit(htlcs, 0, 0));
+        htlcs.remove_expired(99, 400);
         assert_eq!(htlcs.total_sat, 0);
     }
 }

@@ -11,7 +11,6 @@ use super::plan::Plan;
 use super::{CHARGE_VALIDITY_S, has_valid_charge};
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::steps::precheck::StateOverlay;
 
 impl Client {
     /// [`Self::dry_run`], or [`Self::dry_run_after`] with a `parent`, as if the table had charged
@@ -42,16 +41,7 @@ impl Client {
         let mut state = SlotState::clone(&*self.require_state(table_slot)?);
         Arc::make_mut(state.payments.allowances.get_or_insert_default()).charges =
             self.preview_charges(write_offs)?;
-        self.with_validation_context(&settings, |validation_context| {
-            let states = &StateOverlay {
-                states: validation_context.states,
-                state: Arc::new(state),
-            };
-            transition.check_links(&ValidationContext {
-                states,
-                ..*validation_context
-            })
-        })?;
+        self.check_links_with(&settings, &transition, Some(Arc::new(state)))?;
         Ok(transition)
     }
 

@@ -144,7 +144,8 @@ impl PaymentReceiver {
         self.state.send_modify(|state| {
             let added = Vec::from_iter(state.queued.iter().chain([&receipt]).cloned());
             let removed = Vec::new();
-            result = (self.client.get_receipts()).apply_update(&ReceiptUpdate { removed, added });
+            let update = ReceiptUpdate { removed, added };
+            result = (self.client.get_receipts()).apply_update(&update, &receipt.node_key);
             if result.is_ok() && state.holds.propose_parts(parts) {
                 state.queued.push(receipt);
             }

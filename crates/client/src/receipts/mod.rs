@@ -2,6 +2,7 @@
 //! See "Receipts" in `docs/protocol.md`.
 
 mod decision;
+mod legacy;
 mod restoration;
 mod settlement;
 mod table_steps;

@@ -4,45 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, stream};
-use lnquorum_channel::Side;
-use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    LegacyReceipt, LegacyReceiptStage, PAYMENT_SLOT, PartStatus, Receipt, Request, Response, Slot,
-    Source, VoterIndex,
+    LegacyReceiptStage, PAYMENT_SLOT, PartStatus, Publisher, Receipt, Slot, Source,
 };
 use tokio::time::{sleep, timeout_at};
 
+use super::legacy::LegacyPayment;
 use super::{POLL_INTERVAL, PaymentHost, PaymentReceiver};
 use crate::error::{ClientError, Result};
-use crate::links::exchange::QuorumRead;
-use crate::preimages::MAX_CONCURRENT_READ_COUNT;
-
-/// An authentic receipt of format 4 or 5.
-struct LegacyPayment {
-    stage: LegacyReceiptStage,
-    payment_hash: [u8; 32],
-    parts: Vec<Source>,
-    /// `None` if the key that can decrypt it was replaced.
-    preimage: Option<[u8; 32]>,
-}
 
 impl PaymentReceiver {
     /// Holds and returns the incoming HTLCs that have neither a route nor a removal.
     pub(super) fn inherit_parts(&self) -> Vec<Source> {
-        let mut parts = Vec::new();
-        for state in self.client.list_states() {
-            let htlcs = (state.channel.iter().flat_map(|channel| &channel.htlcs)).filter(|live| {
-                live.htlc.offerer == Side::Remote
-                    && live.removal.is_none()
-                    && live.get_route().is_none()
-            });
-            let slot = state.slot;
-            parts.extend(htlcs.map(|live| Source {
-                slot,
-                htlc_id: live.htlc.id,
-            }));
-        }
+        let parts = self.client.list_unrouted_parts();
         self.state.send_modify(|state| {
             state.holds.inherit_parts(parts.iter().copied());
             self.reconcile_holds(state);
@@ -108,80 +82,7 @@ impl PaymentReceiver {
             self.state.send_modify(|state| state.needs_step = true);
             self.wait_until(|state| !state.needs_step).await;
         }
-        self.read_legacy_payments(slots).await
-    }
-
-    /// Returns the receipts of formats 4 and 5 for `slots`, of which no two have a common part.
-    async fn read_legacy_payments(&self, slots: &BTreeSet<Slot>) -> Result<Vec<LegacyPayment>> {
-        let reads = Vec::from_iter(slots.iter().map(|&slot| self.read_legacy_receipts(slot)));
-        let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
-        let mut reporters = BTreeMap::new();
-        while let Some(reports) = reads.next().await.transpose()? {
-            for (voter, receipt) in reports {
-                reporters
-                    .entry(receipt)
-                    .or_insert(VoterSet::EMPTY)
-                    .insert(voter);
-            }
-        }
-        let (identity, settings) = (
-            &self.client.shared.options.identity,
-            self.client.get_settings(),
-        );
-        let (mut payments, mut covered_parts) = (Vec::new(), BTreeSet::new());
-        for (receipt, voters) in reporters.into_iter().rev() {
-            let (header, preimage) = (
-                &receipt.header,
-                receipt.decrypt_preimage(identity, &settings.node_key),
-            );
-            let is_authentic = preimage.is_some()
-                || (header.stage > LegacyReceiptStage::Accepted
-                    && voters.len() >= self.client.get_signer_count());
-            let parts = BTreeSet::from_iter(header.sources.iter().copied());
-            if is_authentic && parts.is_disjoint(&covered_parts) {
-                covered_parts.extend(&parts);
-                payments.push(LegacyPayment {
-                    stage: header.stage,
-                    payment_hash: header.payment_hash,
-                    parts: Vec::from_iter(parts),
-                    preimage,
-                });
-            }
-        }
-        Ok(payments)
-    }
-
-    /// Returns what each voter of an update quorum reports for the live HTLCs of `slot`.
-    async fn read_legacy_receipts(
-        &self,
-        slot: Slot,
-    ) -> Result<Vec<(VoterIndex, Arc<LegacyReceipt>)>> {
-        let (client, mut reports) = (&self.client, Vec::new());
-        let state = client.require_state(slot)?;
-        let mut read = QuorumRead::start(
-            client,
-            Request::GetReceipts(slot),
-            client.cluster().quorums().update,
-        );
-        while let Some((voter, response)) =
-            read.receive_response("the receipts of a quorum").await?
-        {
-            let Response::Receipts(receipts) = response else {
-                read.exchange.schedule_retry(voter);
-                continue;
-            };
-            read.add_reporter(voter);
-            // An honest voter has one receipt for each HTLC, which bounds the decryptions.
-            let mut htlc_ids = BTreeSet::new();
-            for receipt in receipts.into_iter().rev() {
-                let known_count = htlc_ids.len();
-                htlc_ids.extend(receipt.list_live_htlc_ids(&state));
-                if htlc_ids.len() > known_count {
-                    reports.push((voter, receipt));
-                }
-            }
-        }
-        Ok(reports)
+        (client.read_legacy_payments(slots, Publisher::Node)).await
     }
 
     /// Settles `payment` if its preimage has left. Otherwise it gets a receipt, unless a part has failed.

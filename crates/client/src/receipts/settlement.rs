@@ -205,11 +205,6 @@ impl Client {
         expiries.min()?
     }
 
-    /// Returns the higher of this view's and K voters' heights.
-    pub(super) fn get_highest_height(&self) -> Option<u32> {
-        (self.shared.options.ledger.get_height()).max(self.get_confirmed_height())
-    }
-
     /// Tells whether each of `parts` that is live has the hash of `preimage`.
     pub(super) fn has_matching_parts(&self, parts: &[Source], preimage: &[u8; 32]) -> bool {
         let payment_hash = compute_payment_hash(preimage);

@@ -7,9 +7,10 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::ClientError;
+use lnquorum_client::{ClientError, ClientOptions};
 use lnquorum_protocol::{
-    ChargeSubject, Evidence, Missing, Operation, Request, Route, Rule, Source, Update,
+    Backing, ChargeSubject, Evidence, Missing, Operation, PROBE_PAYMENT_HASH, Request, Route, Rule,
+    Source, Update,
 };
 
 use crate::channel::TestChannel;
@@ -205,4 +206,33 @@ async fn resumed_fail_back_that_turns_invalid_after_its_check_is_finished() {
     let resumed = client.resume_slot(channel.slot).await;
     let state = resumed.expect("the decided step blocks its slot").state;
     assert_eq!(state.list_routes().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_without_a_ledger_view_writes_off_a_forward_and_sends_a_probe() {
+    let cluster = TestCluster::new(2);
+    let (channel, _) = start_with_route(&cluster).await;
+    channel.client.shut_down().await;
+    *cluster.ledger.mined_count.lock() = 1;
+    let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
+    options.ledger = ClientOptions::new(cluster.cluster.clone(), cluster.node_key.clone()).ledger;
+    let client = cluster.start_client(options).await;
+    wait_until(|| client.is_available() && client.get_confirmed_height() == Some(HEIGHT + 1)).await;
+    let (slot, htlc_id) = (channel.slot, 0);
+    let channel = TestChannel { client, slot };
+    channel.client.resume_slot(slot).await.unwrap();
+
+    let subject = ChargeSubject::WriteOff(Source { slot, htlc_id });
+    (channel.client.obtain_charge(subject, AMOUNT_MSAT).await).unwrap();
+    remove_route(&channel, Evidence::WriteOff).await.unwrap();
+    let probe = Update::Add {
+        amount_msat: (channel.get_state().get_channel().unwrap().parameters())
+            .remote_config
+            .htlc_minimum_msat
+            .max(1),
+        payment_hash: PROBE_PAYMENT_HASH,
+        cltv_expiry: HEIGHT + 50,
+        funding: (1, Backing::Probe),
+    };
+    channel.sign_remote(vec![probe]).await.unwrap();
 }

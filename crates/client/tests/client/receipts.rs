@@ -9,8 +9,9 @@ use lnquorum_client::{Client, PaymentHost, PaymentReceiver, PaymentVerdict, Step
 use lnquorum_crypto::{IdentityKey, hash_tagged};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    LegacyReceipt, LegacyReceiptHeader, LegacyReceiptStage, Operation, PAYMENT_SLOT, PartStatus,
-    Receipt, ReceiptUpdate, Request, Response, Source, StoredRecord, Update, VoterIndex,
+    Act, Freeze, LegacyReceipt, LegacyReceiptHeader, LegacyReceiptStage, Operation, PAYMENT_SLOT,
+    PartStatus, Receipt, ReceiptUpdate, Request, Response, Rule, Source, StoredRecord, Update,
+    VoterIndex,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -18,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::amendments::replace_node_key;
 use crate::channel::TestChannel;
-use crate::cluster::{HEIGHT, TestCluster, TestLedger, wait_until};
+use crate::cluster::{HEIGHT, NOW_S, TestCluster, TestLedger, measure, wait_until};
 use crate::preimages::{
     PREIMAGE, RECORD, commit_htlc, restart_voters, start_with_htlc, write_to_voters,
 };
@@ -672,6 +673,61 @@ async fn receipt_of_format_5_from_another_key_holds_its_parts_only_with_k_report
         }
         let node = NodeProcess::start(payment.get_client(), &payment).await;
         assert_eq!(node.try_failures(&payment.parts), [status; 2]);
+    }
+}
+
+/// The node of format 5 has crashed between its records on two channels, and no other node starts.
+#[tokio::test(start_paused = true)]
+async fn watchtower_completes_a_partly_recorded_payment_of_format_5() {
+    let payment = Payment::start().await;
+    let (stage, key) = (LegacyReceiptStage::Released, &payment.cluster.node_key);
+    (payment.store_legacy_receipt(stage, key, &[0, 1, 2, 3, 4])).await;
+    let watchtower = payment.cluster.start_watchtower().await;
+    let host = TestHost::new(&payment.cluster);
+    watchtower.list_records().await.unwrap();
+    assert_eq!(watchtower.complete_legacy_payments(&host).await, Ok(false));
+    assert_eq!(payment.count_disks_with_preimage(), 0);
+
+    payment.record_first_part(&[0, 1, 2]);
+    assert_eq!(watchtower.complete_legacy_payments(&host).await, Ok(true));
+    assert_eq!(Vec::from_iter(host.claimed.into_inner()), payment.parts);
+    assert!(payment.count_records().iter().all(|&count| count >= 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn watchtower_does_not_wait_for_frozen_devices_to_store_a_receipt() {
+    let payment = Payment::start_with_receipt().await;
+    let freeze = payment.cluster.approve_act(Act::Freeze(Freeze {
+        devices: (0..3).collect(),
+        coordinator_key: IdentityKey::from_seed(&[9; 32]).public_identity(),
+    }));
+    (0..3).for_each(|voter| payment.cluster.submit_approval_at(voter, &freeze, NOW_S));
+    let (claimed_count, duration) = measure(payment.run_watchtower_pass()).await;
+    assert_eq!(claimed_count, 0);
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn part_without_a_budget_is_refused_beyond_twice_the_expiry_distance() {
+    let (cluster, first) = start_with_htlc().await;
+    let max_distance_blocks = 2 * first
+        .client
+        .get_settings()
+        .limits
+        .max_expiry_distance_blocks;
+    for (expiry_blocks, expected_rule) in [
+        (max_distance_blocks, None),
+        (max_distance_blocks + 1, Some(Rule::FeeReserve)),
+    ] {
+        let channel = TestChannel::open(&cluster, &first.client).await;
+        commit_htlc(&channel, expiry_blocks).await;
+        let state = channel.get_state();
+        let result =
+            (channel.client).request_allowance(&state, &state.get_channel().unwrap().htlcs[0].htlc);
+        assert_eq!(
+            result.err().map(|error| error.find_rule().unwrap()),
+            expected_rule
+        );
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use lnquorum_channel::Side;
 use lnquorum_client::Origin;
-use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Channel, Evidence, LiveHtlc, Missing, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
     Source, Ticket,
@@ -64,12 +63,12 @@ impl Service {
                     .get_settings()
                     .limits
                     .check_small_forward(&route)?;
-                let is_current = self.wait_for_channels(&[]).await && self.has_voters_height();
-                let height = self.follower.get_height();
-                if !is_current && height < Some(route.cltv_expiry) {
-                    return Err(Refusal::NotYet(Missing::Ledger).into());
-                }
-                if let Some(height) = height {
+                if self.client.get_highest_height() < Some(route.cltv_expiry) {
+                    // Only a current view may refuse.
+                    let is_current = self.wait_for_channels(&[]).await && self.has_voters_height();
+                    let height = (self.client.get_highest_height())
+                        .filter(|&height| is_current || height >= route.cltv_expiry)
+                        .ok_or(Refusal::NotYet(Missing::Ledger))?;
                     Rule::FailBack.require_at_least(
                         "height of a write-off",
                         height,

@@ -487,7 +487,7 @@ impl ChannelTask {
             .get_settings()
             .limits
             .max_expiry_distance_blocks;
-        let height = (self.node).raise_to_voter_height(self.node.follower.get_height()?);
+        let height = self.node.client.get_highest_height()?;
         let cltv_expiry = height + PROBE_EXPIRY_BLOCKS.min(max_distance_blocks / 2);
         let mut shared = self.handle.shared.lock();
         let ticket = shared.next_ticket;

@@ -3,10 +3,10 @@
 use futures::future::try_join3;
 use lnquorum_channel::wire::{ChannelReady, ChannelReestablish, Message};
 use lnquorum_client::{CommitmentSignatures, RevocationSecret};
-use lnquorum_protocol::{Backing, LiveHtlc, Operation, Phase, RemoteSecret, SecretClaim, Verdict};
+use lnquorum_protocol::{Operation, Phase, RemoteSecret, SecretClaim, Verdict};
 use tokio::time::Instant;
 
-use super::{ChannelTask, Interruption, RETRY_DELAY};
+use super::{ChannelTask, Interruption};
 use crate::control::Event;
 
 impl ChannelTask {
@@ -20,10 +20,6 @@ impl ChannelTask {
         };
         let (connection, claim) = (session.connection.clone(), session.claim.clone());
         if !session.has_sent_reestablish {
-            if self.may_have_claimed_payment() {
-                self.schedule_wakeup(Instant::now() + RETRY_DELAY);
-                return Ok(false);
-            }
             // The task is sequential, so the slot has no pending step here.
             connection.send_message(self.build_reestablish()?);
         }
@@ -53,15 +49,6 @@ impl ChannelTask {
             session.timing.record_reestablish(Instant::now());
         }
         Ok(true)
-    }
-
-    /// Tells whether one of our payments is in flight, and the view does not show the funding output as
-    /// unspent. The peer could then fail an HTLC that it has claimed on the ledger.
-    fn may_have_claimed_payment(&self) -> bool {
-        let channel = self.get_channel();
-        (channel.htlcs.iter().filter_map(LiveHtlc::get_backing))
-            .any(|(_, backing)| !matches!(backing, Backing::Forward(_) | Backing::Probe))
-            && !self.node.client.is_funding_unspent(channel)
     }
 
     fn build_reestablish(&self) -> Result<ChannelReestablish, Interruption> {

@@ -8,15 +8,15 @@ use lnquorum_channel::compute_payment_hash;
 use lnquorum_crypto::{Digest, EncryptedSecret, IdentityKey, PublicIdentity, hash_tagged};
 use rand::CryptoRng;
 
-use crate::{Refusal, Settings, Source, check_size};
+use crate::{Refusal, Rule, Settings, Source, check_size};
 
 /// The most parts of a received payment.
 pub const MAX_RECEIPT_PART_COUNT: usize = 64;
 
-/// The largest encoding of a [`ReceiptTable`]. With two watchtowers, that is about 750 payments of one part.
+/// The largest encoding of one node key's receipts. With two watchtowers, that is about 750 payments of one part.
 pub const MAX_RECEIPT_TABLE_BYTES: usize = 256 << 10;
 
-/// The decision to settle a received payment. Voters check only its size.
+/// The decision to settle a received payment. Voters check only its size and its `node_key`.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     /// The invoice's hash.
@@ -93,8 +93,20 @@ impl ReceiptTable {
         self.iter().find(|receipt| receipt.parts.contains(&part))
     }
 
-    /// Applies `update`, and ignores a receipt without parts. After an error the table is too large.
-    pub fn apply_update(&mut self, update: &ReceiptUpdate) -> Result<(), Refusal> {
+    /// Applies `update`, and ignores a receipt without parts. After an error the table is unusable.
+    ///
+    /// Only the receipts of the current `node_key` count toward the limit. A successor must keep those of
+    /// a replaced key, with which a hostile node could otherwise stop its payments for good.
+    pub fn apply_update(
+        &mut self,
+        update: &ReceiptUpdate,
+        node_key: &PublicIdentity,
+    ) -> Result<(), Refusal> {
+        Rule::HtlcPreimage.require(
+            (update.added.iter()).all(|receipt| receipt.node_key == *node_key),
+            "a receipt from the current node key",
+            "another key",
+        )?;
         let receipts = Arc::make_mut(&mut self.0);
         for first_part in &update.removed {
             receipts.remove(first_part);
@@ -102,7 +114,9 @@ impl ReceiptTable {
         let added = update.added.iter();
         receipts
             .extend(added.filter_map(|receipt| Some((*receipt.parts.first()?, receipt.clone()))));
-        check_size("table of receipts", self, MAX_RECEIPT_TABLE_BYTES)
+        let own =
+            Vec::from_iter((self.0.iter()).filter(|(_, receipt)| receipt.node_key == *node_key));
+        check_size("table of receipts", &own, MAX_RECEIPT_TABLE_BYTES)
     }
 }
 
@@ -111,11 +125,15 @@ mod tests {
     use super::*;
     use crate::PaymentTable;
 
+    fn get_node_key(seed: u8) -> PublicIdentity {
+        IdentityKey::from_seed(&[seed; 32]).public_identity()
+    }
+
     fn build_receipt(htlc_id: u64) -> Arc<Receipt> {
         Arc::new(Receipt {
             payment_hash: [1; 32],
             parts: Vec::from_iter((1..=64).map(|slot| Source { slot, htlc_id })),
-            node_key: IdentityKey::from_seed(&[2; 32]).public_identity(),
+            node_key: get_node_key(2),
             ciphertexts: Vec::new(),
         })
     }
@@ -125,14 +143,20 @@ mod tests {
         let (mut payments, receipt) = (PaymentTable::default(), build_receipt(0));
         let mut update = ReceiptUpdate::default();
         update.added.push(receipt.clone());
-        payments.receipts.apply_update(&update).unwrap();
+        payments
+            .receipts
+            .apply_update(&update, &get_node_key(2))
+            .unwrap();
         let decoded: PaymentTable = borsh::from_slice(&borsh::to_vec(&payments).unwrap()).unwrap();
         assert_eq!(
             decoded.receipts.find_receipt(receipt.parts[9]),
             Some(&receipt)
         );
         (update.added, update.removed) = (Vec::new(), vec![receipt.parts[0]]);
-        payments.receipts.apply_update(&update).unwrap();
+        payments
+            .receipts
+            .apply_update(&update, &get_node_key(2))
+            .unwrap();
         assert_eq!(borsh::to_vec(&payments).unwrap(), [0; 12]);
     }
 
@@ -143,8 +167,29 @@ mod tests {
                 added: (0..receipt_count).map(build_receipt).collect(),
                 ..ReceiptUpdate::default()
             };
-            let result = ReceiptTable::default().apply_update(&update);
+            let result = ReceiptTable::default().apply_update(&update, &get_node_key(2));
             assert_eq!(result.is_ok(), is_accepted, "{result:?}");
         }
+    }
+
+    #[test]
+    fn replaced_key_takes_no_space_of_its_successor() {
+        let build_update = |htlc_ids: std::ops::Range<u64>, seed| ReceiptUpdate {
+            added: Vec::from_iter(htlc_ids.map(|htlc_id| {
+                let mut receipt = build_receipt(htlc_id);
+                Arc::make_mut(&mut receipt).node_key = get_node_key(seed);
+                receipt
+            })),
+            ..ReceiptUpdate::default()
+        };
+        let mut table = ReceiptTable::default();
+        (table.apply_update(&build_update(0..290, 2), &get_node_key(2))).unwrap();
+        let successor_update = build_update(290..580, 3);
+        (table
+            .clone()
+            .apply_update(&successor_update, &get_node_key(2)))
+        .unwrap_err();
+        (table.apply_update(&successor_update, &get_node_key(3))).unwrap();
+        (table.apply_update(&build_update(580..590, 3), &get_node_key(3))).unwrap_err();
     }
 }

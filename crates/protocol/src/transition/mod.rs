@@ -20,7 +20,7 @@ mod write_offs;
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use lnquorum_crypto::Digest;
+use lnquorum_crypto::{Digest, PublicIdentity};
 
 use self::cryptography::CryptographicCheck;
 use self::links::LinkCheck;
@@ -77,6 +77,7 @@ pub struct Effects {
 struct Draft<'a> {
     cluster: &'a Cluster,
     limits: &'a Limits,
+    node_key: &'a PublicIdentity,
     rules: RuleSet,
     parent: &'a SlotState,
     parent_digest: Digest,
@@ -150,6 +151,7 @@ impl Transition {
                 let mut draft = Draft {
                     cluster,
                     limits: &settings.limits,
+                    node_key: &settings.node_key,
                     rules,
                     parent,
                     parent_digest,
@@ -269,7 +271,10 @@ impl Draft<'_> {
                     self.state.slot,
                     crate::PAYMENT_SLOT,
                 )?;
-                self.state.payments.receipts.apply_update(update)?
+                self.state
+                    .payments
+                    .receipts
+                    .apply_update(update, self.node_key)?
             }
             Operation::AttachChecks(_) => {}
             Operation::RequestBudget(request) => self.request_budget(request)?,

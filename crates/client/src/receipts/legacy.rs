@@ -1,0 +1,135 @@
+//! The receipts of formats 4 and 5, which voters keep until their parts end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use lnquorum_channel::Side;
+use lnquorum_crypto::VoterSet;
+use lnquorum_protocol::{
+    LegacyReceipt, LegacyReceiptStage, Publisher, Request, Response, Slot, Source, VoterIndex,
+};
+
+use super::PaymentHost;
+use crate::Client;
+use crate::error::Result;
+use crate::links::exchange::QuorumRead;
+use crate::preimages::MAX_CONCURRENT_READ_COUNT;
+
+/// An authentic receipt of format 4 or 5.
+pub(super) struct LegacyPayment {
+    pub stage: LegacyReceiptStage,
+    pub payment_hash: [u8; 32],
+    pub parts: Vec<Source>,
+    /// `None` if the key that can decrypt it was replaced.
+    pub preimage: Option<[u8; 32]>,
+}
+
+impl Client {
+    /// Completes each payment of format 4 or 5 of which a voter has the preimage for some part, because those
+    /// formats recorded one channel at a time. A watchtower calls it after [`Self::list_records`], until
+    /// it returns that no such payment is left.
+    pub async fn complete_legacy_payments(&self, host: &impl PaymentHost) -> Result<bool> {
+        let slots = BTreeSet::from_iter(self.list_unrouted_parts().iter().map(|part| part.slot));
+        let payments = (self.read_legacy_payments(&slots, Publisher::Watchtower)).await?;
+        let attempts = (payments.iter())
+            .map(|payment| self.settle_parts(&payment.parts, None, Publisher::Watchtower, host));
+        let preimages = try_join_all(Vec::from_iter(attempts)).await?;
+        Ok(preimages.iter().all(Option::is_some))
+    }
+
+    /// Lists the incoming HTLCs that have neither a route nor a removal.
+    pub(super) fn list_unrouted_parts(&self) -> Vec<Source> {
+        let mut parts = Vec::new();
+        for state in self.list_states() {
+            let htlcs = (state.channel.iter().flat_map(|channel| &channel.htlcs)).filter(|live| {
+                live.htlc.offerer == Side::Remote
+                    && live.removal.is_none()
+                    && live.get_route().is_none()
+            });
+            let slot = state.slot;
+            parts.extend(htlcs.map(|live| Source {
+                slot,
+                htlc_id: live.htlc.id,
+            }));
+        }
+        parts
+    }
+
+    /// Returns the receipts of formats 4 and 5 for `slots`, of which no two have a common part.
+    pub(super) async fn read_legacy_payments(
+        &self,
+        slots: &BTreeSet<Slot>,
+        publisher: Publisher,
+    ) -> Result<Vec<LegacyPayment>> {
+        let voter_count = publisher.get_voter_count(self.cluster().quorums());
+        let reads = Vec::from_iter(
+            slots
+                .iter()
+                .map(|&slot| self.read_legacy_receipts(slot, voter_count)),
+        );
+        let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
+        let mut reporters = BTreeMap::new();
+        while let Some(reports) = reads.next().await.transpose()? {
+            for (voter, receipt) in reports {
+                reporters
+                    .entry(receipt)
+                    .or_insert(VoterSet::EMPTY)
+                    .insert(voter);
+            }
+        }
+        let (identity, settings) = (&self.shared.options.identity, self.get_settings());
+        let (mut payments, mut covered_parts) = (Vec::new(), BTreeSet::new());
+        for (receipt, voters) in reporters.into_iter().rev() {
+            let (header, preimage) = (
+                &receipt.header,
+                receipt.decrypt_preimage(identity, &settings.node_key),
+            );
+            let is_authentic = preimage.is_some()
+                || (header.stage > LegacyReceiptStage::Accepted
+                    && voters.len() >= self.get_signer_count());
+            let parts = BTreeSet::from_iter(header.sources.iter().copied());
+            if is_authentic && parts.is_disjoint(&covered_parts) {
+                covered_parts.extend(&parts);
+                payments.push(LegacyPayment {
+                    stage: header.stage,
+                    payment_hash: header.payment_hash,
+                    parts: Vec::from_iter(parts),
+                    preimage,
+                });
+            }
+        }
+        Ok(payments)
+    }
+
+    /// Returns what each of `voter_count` voters reports for the live HTLCs of `slot`.
+    async fn read_legacy_receipts(
+        &self,
+        slot: Slot,
+        voter_count: usize,
+    ) -> Result<Vec<(VoterIndex, Arc<LegacyReceipt>)>> {
+        let mut reports = Vec::new();
+        let state = self.require_state(slot)?;
+        let mut read = QuorumRead::start(self, Request::GetReceipts(slot), voter_count);
+        while let Some((voter, response)) =
+            read.receive_response("the receipts of a quorum").await?
+        {
+            let Response::Receipts(receipts) = response else {
+                read.exchange.schedule_retry(voter);
+                continue;
+            };
+            read.add_reporter(voter);
+            // An honest voter has one receipt for each HTLC, which bounds the decryptions.
+            let mut htlc_ids = BTreeSet::new();
+            for receipt in receipts.into_iter().rev() {
+                let known_count = htlc_ids.len();
+                htlc_ids.extend(receipt.list_live_htlc_ids(&state));
+                if htlc_ids.len() > known_count {
+                    reports.push((voter, receipt));
+                }
+            }
+        }
+        Ok(reports)
+    }
+}

@@ -11,6 +11,7 @@ mod large;
 mod receipts;
 mod rotation;
 mod rotation_votes;
+mod standby;
 mod timeouts;
 
 use std::fmt::Debug;

@@ -10,7 +10,7 @@ use futures::{FutureExt, TryStreamExt};
 use lnquorum_client::{Client, ClientOptions, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::{Follower, FollowerConfig, LedgerView};
-use lnquorum_node::{FeePolicies, Invoices, PaymentHistory, PaymentStore, reencode_note};
+use lnquorum_node::{NodeRecords, PaymentStore, reencode_data_log_entry, reencode_note};
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Allowance, Cluster, Request};
@@ -99,10 +99,21 @@ pub fn build_note_seeds() -> Vec<Vec<u8>> {
     ]
 }
 
+pub fn decode_data_log_entry(bytes: &[u8]) -> Option<()> {
+    assert_eq!(reencode_data_log_entry(bytes)?, bytes);
+    Some(())
+}
+
+pub fn build_data_log_entry_seeds() -> Vec<Vec<u8>> {
+    // An appended invoice, and a published close request.
+    vec![
+        [&[0, 1, 0, 0, 0, 0][..], &[7; 40]].concat(),
+        [&[1, 1, 0, 0, 0, 8][..], &[1; 9]].concat(),
+    ]
+}
+
 fn load_payments(store: PaymentStore) -> Option<()> {
-    let store = Arc::new(store);
-    let invoices = FeePolicies::load(store.clone()).and(Invoices::load(store.clone()));
-    PaymentHistory::load(store).and(invoices).ok().map(drop)
+    NodeRecords::load(Arc::new(store)).ok().map(drop)
 }
 
 pub fn load_payment_records(bytes: &[u8]) -> Option<()> {

@@ -57,7 +57,7 @@ const GATEWAY_CALLS: u8 = 13;
 /// A loader, which returns `None` for input that is refused, and the builder of its seeds.
 type StoredFormat = (fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
 
-const STORED_FORMATS: [StoredFormat; 12] = [
+const STORED_FORMATS: [StoredFormat; 13] = [
     (
         coordinator_files::load_step_log,
         coordinator_files::build_step_log_seeds,
@@ -94,6 +94,10 @@ const STORED_FORMATS: [StoredFormat; 12] = [
     ),
     (accounting_rows::read_page, accounting_rows::build_seeds),
     (peer_transport::run_session, peer_transport::build_seeds),
+    (
+        coordinator_files::decode_data_log_entry,
+        coordinator_files::build_data_log_entry_seeds,
+    ),
 ];
 
 static RECORDING: LazyLock<Recording> = LazyLock::new(record_channels);

@@ -36,6 +36,14 @@ class LedgerProxy(LinkProxy):
             destination.shutdown(socket.SHUT_RDWR)
 
 
+def insert_ledger_proxy(cluster):
+    """Routes the node's ledger calls through a `LedgerProxy`, from its next start on."""
+    ledger_url, config_path = cluster.config["ledger"]["url"], cluster.node_directory / "config.toml"
+    cluster.ledger_proxy = LedgerProxy(ledger_url.rstrip("/"))
+    config_path.write_text(config_path.read_text().replace(ledger_url, f"http://{cluster.ledger_proxy.address}"))
+    return cluster.ledger_proxy
+
+
 def read_files(directory):
     return b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
 
@@ -76,10 +84,7 @@ def interrupt_release(
     `before_release` is called with both channels between the two. If it closes both, no voter gets the preimage
     until `resume_release`. The watchtowers, which would publish the receipt, are paused until `resume_watchtowers`.
     """
-    proxies, ledger_url = insert_proxies(cluster), cluster.config["ledger"]["url"]
-    ledger_proxy, config_path = LedgerProxy(ledger_url.rstrip("/")), cluster.node_directory / "config.toml"
-    config_path.write_text(config_path.read_text().replace(ledger_url, f"http://{ledger_proxy.address}"))
-    cluster.ledger_proxy = ledger_proxy
+    proxies, ledger_proxy = insert_proxies(cluster), insert_ledger_proxy(cluster)
     cluster.restart_node()
     large, small = send_first_parts(cluster, amounts_msat, first_expiry_blocks)
     payment_hash = large.peer.parties[PEER].updates[0]["add"]["payment_hash"]

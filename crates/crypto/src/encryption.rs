@@ -1,5 +1,5 @@
 //! Authenticated encryption of a secret from one identity to another: X25519 between their static
-//! keys and XChaCha20-Poly1305, as in NaCl's `crypto_box`.
+//! keys and XChaCha20-Poly1305, as in NaCl's `crypto_box`. A [`DataCipher`] is for the identity itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::XChaCha20Poly1305;
@@ -17,7 +17,44 @@ pub struct EncryptedSecret {
     ciphertext: [u8; 48],
 }
 
+/// XChaCha20-Poly1305 under a key that only one identity has. A ciphertext starts with its random nonce.
+pub struct DataCipher {
+    cipher: XChaCha20Poly1305,
+    key_id: Digest,
+}
+
+impl DataCipher {
+    /// Returns a value that identifies the key, and that nobody without the identity can predict.
+    pub fn get_key_id(&self) -> Digest {
+        self.key_id
+    }
+
+    /// Encrypts and authenticates `plaintext`.
+    pub fn encrypt(&self, plaintext: &[u8], rng: &mut impl CryptoRng) -> Vec<u8> {
+        let mut nonce = [0; 24];
+        rng.fill_bytes(&mut nonce);
+        let ciphertext = (self.cipher.encrypt(&nonce.into(), plaintext))
+            .expect("the cipher's length limit is 256 GiB");
+        [&nonce[..], &ciphertext].concat()
+    }
+
+    /// Returns `None` unless `bytes` are a result of [`Self::encrypt`] with this key.
+    pub fn decrypt(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, ciphertext) = bytes.split_first_chunk::<24>()?;
+        self.cipher.decrypt(nonce.into(), ciphertext).ok()
+    }
+}
+
 impl IdentityKey {
+    /// Returns the cipher of this identity's own data.
+    pub fn derive_data_cipher(&self) -> DataCipher {
+        let key = Zeroizing::new(evaluate_prf(self.seed(), "identity/data-key", &()));
+        DataCipher {
+            cipher: XChaCha20Poly1305::new((&*key).into()),
+            key_id: evaluate_prf(self.seed(), "identity/data-key-id", &()),
+        }
+    }
+
     /// Encrypts `secret` for `recipient`, which may be this identity, and authenticates `context`.
     pub fn encrypt_secret(
         &self,
@@ -69,6 +106,21 @@ impl IdentityKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn data_needs_the_identity_and_every_byte() {
+        let [own, other] =
+            [1, 2].map(|byte| IdentityKey::from_seed(&[byte; 32]).derive_data_cipher());
+        let mut bytes = own.encrypt(b"abc", &mut rand::rng());
+        assert_eq!(own.decrypt(&bytes).unwrap(), b"abc");
+        assert_eq!(
+            (other.decrypt(&bytes), own.decrypt(&bytes[..5])),
+            (None, None)
+        );
+        assert_ne!(own.get_key_id(), other.get_key_id());
+        bytes[24] ^= 1;
+        assert_eq!(own.decrypt(&bytes), None);
+    }
 
     #[test]
     fn decryption_needs_the_recipient_the_sender_and_the_context() {

@@ -51,7 +51,7 @@ pub use carry::{
 };
 pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
-pub use encryption::EncryptedSecret;
+pub use encryption::{DataCipher, EncryptedSecret};
 pub use error::CryptoError;
 pub use group_keys::{GroupCommitments, GroupKeys};
 pub use hash::{Digest, hash_tagged};

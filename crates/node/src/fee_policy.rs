@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::ChannelId;
@@ -32,26 +31,18 @@ impl FeePolicy {
 }
 
 /// The default policy, and those of single channels.
+#[derive(Default)]
 pub struct FeePolicies {
-    store: Arc<PaymentStore>,
     /// The key `None` has the default.
     policies: RwLock<BTreeMap<Option<ChannelId>, FeePolicy>>,
-    /// Makes the store and `policies` apply changes in one order.
-    write_lock: tokio::sync::Mutex<()>,
 }
 
 impl FeePolicies {
     /// Loads the policies from `store`.
-    pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
-        let policies = (store.read_records()?.into_iter()).filter_map(|record| match record {
-            Record::FeePolicy { channel_id, policy } => Some((channel_id, policy?)),
-            _ => None,
-        });
-        Ok(Self {
-            policies: RwLock::new(policies.collect()),
-            store,
-            write_lock: tokio::sync::Mutex::default(),
-        })
+    pub fn load(store: &PaymentStore) -> io::Result<Self> {
+        let policies = Self::default();
+        (store.read_records()?.iter()).for_each(|record| policies.apply_record(record));
+        Ok(policies)
     }
 
     /// Tells whether `fee_msat` pays for an HTLC of `amount_msat` on the outgoing `channel_id`.
@@ -66,23 +57,16 @@ impl FeePolicies {
         policy.is_none_or(|policy| u128::from(fee_msat) >= policy.compute_fee_msat(amount_msat))
     }
 
-    /// Sets or removes the policy of `channel_id`, or the default, once the change is durable.
-    pub(crate) async fn set_policy(
-        &self,
-        channel_id: Option<ChannelId>,
-        policy: Option<FeePolicy>,
-    ) -> io::Result<()> {
-        let _guard = self.write_lock.lock().await;
-        let record = Record::FeePolicy { channel_id, policy };
-        self.store.write_record(record).await?;
-        match policy {
-            Some(policy) => self.policies.write().insert(channel_id, policy),
-            None => self.policies.write().remove(&channel_id),
-        };
-        Ok(())
+    pub(crate) fn apply_record(&self, record: &Record) {
+        if let Record::FeePolicy { channel_id, policy } = *record {
+            match policy {
+                Some(policy) => self.policies.write().insert(channel_id, policy),
+                None => self.policies.write().remove(&channel_id),
+            };
+        }
     }
 
-    /// Tells whether no fee was ever set on this host, not even 0.
+    /// Tells whether this host knows of no fee, not even 0.
     pub(crate) fn is_empty(&self) -> bool {
         self.policies.read().is_empty()
     }

@@ -1,23 +1,26 @@
 //! Payments to the node. A preimage stays on the node until its parts add up, and each invoice is
 //! paid once.
 
-use std::collections::BTreeMap;
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_channel::{Htlc, compute_payment_hash};
-use lnquorum_client::{PaymentHost, PaymentVerdict};
+use lnquorum_client::{ClientError, PaymentHost, PaymentVerdict};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Evidence, MAX_RECEIPT_PART_COUNT, PartStatus, Slot, SlotState, Source};
+use lnquorum_protocol::{
+    DataLogUpdate, Evidence, MAX_RECEIPT_PART_COUNT, PartStatus, Receipt, Slot, SlotState, Source,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::channel::Outcome;
-use crate::control::Invoice;
+use crate::control::{ControlError, Invoice};
+use crate::data_log::replay::Entry as LogEntry;
+use crate::data_log::{append_record, check_capacity, update_memory};
 use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
 use crate::node::Node;
-use crate::payment_store::{PaymentStore, Record};
+use crate::payment_store::Record;
 
 /// How long a complete payment waits for evidence that its parts are claimable.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,9 +31,13 @@ const PART_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_OVERPAYMENT_FACTOR: u64 = 2;
 
 /// The invoices of the node.
-pub struct Invoices {
-    store: Arc<PaymentStore>,
+#[derive(Default)]
+pub(crate) struct Invoices {
     entries: Mutex<BTreeMap<[u8; 32], Entry>>,
+    /// The receipts that an outbox has published ahead of their invoices.
+    early_receipts: Mutex<BTreeMap<[u8; 32], Record>>,
+    /// The waiting parts of invoices that another process has closed.
+    displaced_parts: Mutex<Vec<Source>>,
 }
 
 struct Entry {
@@ -40,6 +47,8 @@ struct Entry {
     status: Status,
     /// Whether the store has a [`Record::LegacyReceipt`].
     has_legacy_receipt: bool,
+    /// Whether a record closes the invoice. The step that adds a receipt appends one.
+    is_recorded: bool,
 }
 
 enum Status {
@@ -52,71 +61,82 @@ enum Status {
 }
 
 impl Invoices {
-    /// Loads the invoices, and the HTLCs that paid them, from `store`.
-    pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
-        let invoices = Self {
-            store,
-            entries: Mutex::default(),
-        };
-        for record in invoices.store.read_records()? {
-            match record {
-                Record::Invoice {
+    /// Applies a record of the store or the data log. Returns whether it has closed an invoice for HTLCs that
+    /// this process has not decided on.
+    pub fn apply_record(&self, record: &Record) -> bool {
+        let (payment_hash, sources) = match record {
+            &Record::Invoice {
+                preimage,
+                amount_msat,
+            } => {
+                let payment_hash = compute_payment_hash(&preimage);
+                self.entries.lock().entry(payment_hash).or_insert(Entry {
                     preimage,
                     amount_msat,
-                } => {
-                    invoices.insert_invoice(preimage, amount_msat);
-                }
-                Record::Receipt {
-                    payment_hash,
-                    sources,
-                } if !sources.is_empty() => {
-                    invoices.set_status(&payment_hash, Status::Settling(sources));
-                }
-                Record::LegacyReceipt {
-                    payment_hash,
-                    sources,
-                } => {
-                    if let Some(entry) = invoices.entries.lock().get_mut(&payment_hash) {
-                        (entry.status, entry.has_legacy_receipt) =
-                            (Status::Settling(sources), true);
-                    }
-                }
-                Record::Receipt { .. }
-                | Record::Part(_)
-                | Record::FeePolicy { .. }
-                | Record::Coverage(_) => {}
+                    status: Status::Open(Vec::new()),
+                    has_legacy_receipt: false,
+                    is_recorded: false,
+                });
+                let receipt = self.early_receipts.lock().remove(&payment_hash);
+                return receipt.is_some_and(|receipt| self.apply_record(&receipt));
+            }
+            Record::Receipt {
+                payment_hash,
+                sources,
+            }
+            | Record::LegacyReceipt {
+                payment_hash,
+                sources,
+            } => (payment_hash, sources),
+            _ => return false,
+        };
+        let mut entries = self.entries.lock();
+        let Some(entry) = entries.get_mut(payment_hash) else {
+            self.early_receipts
+                .lock()
+                .insert(*payment_hash, record.clone());
+            return false;
+        };
+        let was_recorded = std::mem::replace(&mut entry.is_recorded, !sources.is_empty());
+        if sources.is_empty() {
+            if was_recorded {
+                entry.status = Status::Open(Vec::new());
+            }
+            return false;
+        }
+        match &entry.status {
+            Status::Paid(_) => return false,
+            Status::Settling(known)
+                if BTreeSet::from_iter(known) == BTreeSet::from_iter(sources) =>
+            {
+                return false;
+            }
+            Status::Settling(_) => {}
+            Status::Open(waiting) => {
+                let waiting = waiting.iter().map(|&(source, _)| source);
+                (self.displaced_parts.lock())
+                    .extend(waiting.filter(|source| !sources.contains(source)));
             }
         }
-        Ok(invoices)
+        entry.status = Status::Settling(sources.clone());
+        entry.has_legacy_receipt = matches!(record, Record::LegacyReceipt { .. });
+        true
     }
 
-    /// Returns the invoice for `preimage` once that is durable.
-    pub async fn create_invoice(
-        &self,
-        preimage: [u8; 32],
-        amount_msat: u64,
-    ) -> io::Result<Invoice> {
-        let record = Record::Invoice {
-            preimage,
-            amount_msat,
-        };
-        self.store.write_record(record).await?;
-        Ok(self.insert_invoice(preimage, amount_msat))
+    /// Drops the unpaid invoices other than `kept`, and returns their number.
+    pub fn cancel_open_invoices(&self, kept: &BTreeSet<[u8; 32]>) -> usize {
+        let mut entries = self.entries.lock();
+        let is_cancelled = |hash: &_, entry: &mut Entry| !entry.is_recorded && !kept.contains(hash);
+        let cancelled = entries.extract_if(.., is_cancelled).inspect(|(_, entry)| {
+            if let Status::Open(waiting) = &entry.status {
+                (self.displaced_parts.lock()).extend(waiting.iter().map(|&(source, _)| source));
+            }
+        });
+        cancelled.count()
     }
 
-    fn insert_invoice(&self, preimage: [u8; 32], amount_msat: u64) -> Invoice {
-        let payment_hash = compute_payment_hash(&preimage);
-        let entry = Entry {
-            preimage,
-            amount_msat,
-            status: Status::Open(Vec::new()),
-            has_legacy_receipt: false,
-        };
-        self.entries.lock().insert(payment_hash, entry);
-        Invoice {
-            payment_hash,
-            amount_msat,
-        }
+    fn is_recorded(&self, payment_hash: &[u8; 32]) -> bool {
+        (self.entries.lock().get(payment_hash)).is_some_and(|entry| entry.is_recorded)
     }
 
     fn set_status(&self, payment_hash: &[u8; 32], status: Status) {
@@ -131,17 +151,31 @@ impl Invoices {
             |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
         )
     }
+}
 
-    /// Stores the only HTLCs that can pay an invoice. It never returns after an error, which stops the node.
-    async fn write_sources(&self, payment_hash: [u8; 32], sources: Vec<Source>) {
-        let record = Record::Receipt {
-            payment_hash,
-            sources,
-        };
-        if self.store.write_record(record).await.is_err() {
-            std::future::pending().await
+/// Returns a new invoice once it survives this host.
+pub(crate) async fn create_invoice(node: &Node, amount_msat: u64) -> Result<Invoice, ControlError> {
+    let preimage = node.client.generate_randomness();
+    let result = append_record(
+        node,
+        Record::Invoice {
+            preimage,
+            amount_msat,
+        },
+    )
+    .await;
+    // Nobody can pay an invoice whose hash was not returned.
+    result.map_err(|error| match error {
+        ControlError::Pending(_) => {
+            ControlError::Unavailable("timed out storing the invoice".into())
         }
-    }
+        other => other,
+    })?;
+    let payment_hash = compute_payment_hash(&preimage);
+    Ok(Invoice {
+        payment_hash,
+        amount_msat,
+    })
 }
 
 /// Lets the [`lnquorum_client::PaymentReceiver`] act on the node's channels and invoices.
@@ -158,20 +192,29 @@ impl PaymentHost for InvoiceHost<'_> {
 
     async fn fulfill_parts(&self, parts: &[Source], preimage: [u8; 32]) {
         let (node, payment_hash) = (self.0, compute_payment_hash(&preimage));
+        update_memory(node);
         let is_common = |sources: &[Source]| sources.iter().any(|source| parts.contains(source));
         let previous = (node.invoices.entries.lock().get_mut(&payment_hash)).and_then(|entry| {
-            let paid = Status::Paid(parts.to_vec());
             match &entry.status {
                 Status::Paid(_) => None,
-                Status::Settling(sources) if is_common(sources) => None,
-                // Another host has decided this payment, so this disk has no record of it.
-                _ => Some(std::mem::replace(&mut entry.status, paid)),
+                Status::Settling(sources) if entry.is_recorded && is_common(sources) => None,
+                // A gateway or an earlier format has decided this payment, so the data log has no record of it.
+                _ => Some(std::mem::replace(
+                    &mut entry.status,
+                    Status::Paid(parts.to_vec()),
+                )),
             }
         });
         if let Some(previous) = previous {
-            node.invoices
-                .write_sources(payment_hash, parts.to_vec())
-                .await;
+            let sources = parts.to_vec();
+            let record = Record::Receipt {
+                payment_hash,
+                sources,
+            };
+            // The error stops the node.
+            if node.data_log.store.write_record(record).await.is_err() {
+                std::future::pending().await
+            }
             if let Status::Open(waiting) = previous {
                 for (source, _) in waiting.iter().filter(|(source, _)| !parts.contains(source)) {
                     fail_part(node, *source, &MPP_TIMEOUT);
@@ -183,6 +226,15 @@ impl PaymentHost for InvoiceHost<'_> {
         }
     }
 
+    fn build_log_update(&self, receipts: &[Arc<Receipt>]) -> Option<DataLogUpdate> {
+        let records = receipts.iter().map(|receipt| Record::Receipt {
+            payment_hash: receipt.payment_hash,
+            sources: receipt.parts.clone(),
+        });
+        let entry = LogEntry::Appended(records.collect());
+        Some(self.0.data_log.build_update(&self.0.client, &[entry]))
+    }
+
     fn is_closing(&self, slot: Slot) -> bool {
         (self.0.registry.find_by_slot(slot)).is_none_or(|incoming| incoming.is_closing())
     }
@@ -190,20 +242,35 @@ impl PaymentHost for InvoiceHost<'_> {
 
 /// Continues the payments that this disk or the voters have from earlier processes, and settles new ones.
 pub(crate) async fn receive_payments(node: Arc<Node>) {
-    for entry in node.invoices.entries.lock().values() {
-        if let Status::Settling(sources) = &entry.status
-            && has_unsettled_part(&node, sources)
-        {
-            let (preimage, sources) = (entry.preimage, sources.clone());
-            tokio::spawn(settle_invoice(
-                node.clone(),
-                preimage,
-                sources,
-                entry.has_legacy_receipt,
-            ));
-        }
-    }
+    (node.invoices.entries.lock().values()).for_each(|entry| spawn_settlement(&node, entry));
     node.receiver.run(&InvoiceHost(&node)).await;
+}
+
+/// Continues the payment of an invoice that an earlier process's pending step has closed.
+pub(crate) fn resume_settlement(node: &Arc<Node>, payment_hash: &[u8; 32]) {
+    if let Some(entry) = node.invoices.entries.lock().get(payment_hash) {
+        spawn_settlement(node, entry);
+    }
+}
+
+/// Fails the parts that waited for an invoice which the data log has closed or cancelled.
+pub(crate) fn fail_displaced_parts(node: &Arc<Node>) {
+    let parts = std::mem::take(&mut *node.invoices.displaced_parts.lock());
+    (parts.into_iter()).for_each(|part| fail_part(node, part, &MPP_TIMEOUT));
+}
+
+fn spawn_settlement(node: &Arc<Node>, entry: &Entry) {
+    if let Status::Settling(sources) = &entry.status
+        && has_unsettled_part(node, sources)
+    {
+        let (preimage, sources) = (entry.preimage, sources.clone());
+        tokio::spawn(settle_invoice(
+            node.clone(),
+            preimage,
+            sources,
+            entry.has_legacy_receipt,
+        ));
+    }
 }
 
 /// Fulfills the irrevocable incoming `htlc` of the channel with `state` once its invoice has the
@@ -243,7 +310,10 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
             {
                 return reject_part();
             }
-            if is_near_expiry(node, htlc, height) || is_unclaimable(node, source) {
+            if is_near_expiry(node, htlc, height)
+                || check_capacity(node).is_err()
+                || is_unclaimable(node, source)
+            {
                 return refuse_part(node, source, &TEMPORARY_NODE_FAILURE);
             }
             parts.push((source, htlc.amount_msat));
@@ -255,11 +325,7 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
         }
     };
     entry.status = Status::Settling(sources.clone());
-    let (node, preimage, payment_hash) = (node.clone(), entry.preimage, htlc.payment_hash);
-    tokio::spawn(async move {
-        (node.invoices.write_sources(payment_hash, sources.clone())).await;
-        settle_invoice(node, preimage, sources, false).await;
-    });
+    tokio::spawn(settle_invoice(node.clone(), entry.preimage, sources, false));
 }
 
 /// Tells whether the HTLC `source` is on a closed channel, or the time or the fee reserve do not suffice to
@@ -282,7 +348,7 @@ fn has_unsettled_part(node: &Node, sources: &[Source]) -> bool {
     })
 }
 
-/// Settles the invoice of `preimage` with the durable `sources`, or fails them and reopens the invoice.
+/// Settles the invoice of `preimage` with `sources`, or fails them and reopens the invoice.
 /// With `is_legacy`, a finished source counts as fulfilled although the voters lack the preimage.
 async fn settle_invoice(
     node: Arc<Node>,
@@ -292,6 +358,7 @@ async fn settle_invoice(
 ) {
     let (invoices, payment_hash) = (&node.invoices, compute_payment_hash(&preimage));
     let is_settled = decide_payment(&node, preimage, &sources, is_legacy).await;
+    update_memory(&node);
     if invoices.is_settling(&payment_hash, &sources) {
         if is_settled {
             invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
@@ -299,8 +366,7 @@ async fn settle_invoice(
         } else if has_unsettled_part(&node, &sources)
             && find_listed_parts(&node, &payment_hash).is_none()
         {
-            invoices.write_sources(payment_hash, Vec::new()).await;
-            invoices.set_status(&payment_hash, Status::Open(Vec::new()));
+            reopen_invoice(&node, payment_hash).await;
         }
     }
     if !is_settled {
@@ -309,6 +375,25 @@ async fn settle_invoice(
             _ => MPP_TIMEOUT,
         };
         (sources.iter()).for_each(|&source| refuse_part(&node, source, &reason));
+    }
+}
+
+/// An invoice with a record stays closed if the data log cannot take another.
+async fn reopen_invoice(node: &Node, payment_hash: [u8; 32]) {
+    let sources = Vec::new();
+    if !node.invoices.is_recorded(&payment_hash) {
+        node.invoices
+            .set_status(&payment_hash, Status::Open(Vec::new()));
+    } else if let Err(error) = append_record(
+        node,
+        Record::Receipt {
+            payment_hash,
+            sources,
+        },
+    )
+    .await
+    {
+        tracing::warn!("cannot reopen an invoice: {error}");
     }
 }
 
@@ -329,6 +414,8 @@ async fn decide_payment(
         .ok();
     loop {
         // Another host may have decided on other parts for this invoice.
+        let is_restored = receiver.is_restored();
+        update_memory(node);
         if !node.invoices.is_settling(&payment_hash, sources)
             || find_listed_parts(node, &payment_hash)
                 .is_some_and(|parts| !sources.iter().all(|source| parts.contains(source)))
@@ -341,8 +428,12 @@ async fn decide_payment(
                 .any(|&source| node.client.find_part(source).is_none())
         {
             (receiver.use_preimage(preimage, sources, host).await).map(|()| PaymentVerdict::Settled)
-        } else {
+        } else if is_restored || node.invoices.is_recorded(&payment_hash) {
             receiver.settle_payment(preimage, sources, host).await
+        } else {
+            Err(ClientError::Unavailable(
+                "the decisions of earlier processes are unknown".into(),
+            ))
         };
         match result {
             Ok(PaymentVerdict::Settled) => return true,
@@ -447,6 +538,7 @@ fn fail_part(node: &Arc<Node>, source: Source, reason: &[u8]) {
 mod tests {
     use super::*;
     use crate::stored_formats::{AMOUNT_MSAT, copy_files, read_expected_values};
+    use crate::{NodeRecords, PaymentStore};
 
     #[test]
     fn stored_formats_have_the_preimage_and_amount_of_an_invoice() {
@@ -454,7 +546,7 @@ mod tests {
         let payment_hash: [u8; 32] = hex::serde::deserialize(hash_text).unwrap();
         let directory = copy_files("node/data");
         let store = PaymentStore::open(directory.path()).unwrap();
-        let invoices = Invoices::load(Arc::new(store)).unwrap();
+        let invoices = NodeRecords::load(Arc::new(store)).unwrap().invoices;
         assert_eq!(
             invoices.entries.lock()[&payment_hash].amount_msat,
             AMOUNT_MSAT

@@ -4,7 +4,9 @@
 
 mod accounting;
 mod channel;
+mod close_requests;
 pub mod control;
+mod data_log;
 mod failure_reason;
 mod fee_policy;
 mod invoices;
@@ -14,6 +16,7 @@ mod monitor;
 mod negotiation;
 mod node;
 mod node_handle;
+mod node_records;
 mod opening;
 mod payment_history;
 mod payment_records;
@@ -21,6 +24,7 @@ mod payment_split;
 mod payment_store;
 mod payments;
 mod peer;
+mod peer_addresses;
 mod recorded_preimages;
 mod registry;
 mod reservations;
@@ -33,11 +37,13 @@ mod stored_formats;
 mod warming;
 
 pub use accounting::Accounting;
+#[doc(hidden)]
+pub use data_log::reencode_data_log_entry;
 pub use fee_policy::FeePolicies;
-pub use invoices::Invoices;
 pub use node_handle::{NodeHandle, NodeParts};
-pub use payment_history::PaymentHistory;
+pub use node_records::NodeRecords;
 pub use payment_store::PaymentStore;
+pub use peer_addresses::AddressBook;
 pub use rotation::RotationHandle;
 pub use startup::{NodeError, run_node};
 

@@ -14,12 +14,15 @@ use tokio::sync::{broadcast, watch};
 
 use crate::accounting::Accounting;
 use crate::channel::{Input, Outcome};
+use crate::close_requests::CloseRequests;
 use crate::control::Event;
+use crate::data_log::DataLogKeeper;
 use crate::fee_policy::FeePolicies;
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
 use crate::payment_history::PaymentHistory;
 use crate::payments::Payments;
+use crate::peer_addresses::PeerAddresses;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
 use crate::rotation::UpdateGate;
@@ -42,6 +45,9 @@ pub(crate) struct Node {
     pub payments: Payments,
     pub payment_history: PaymentHistory,
     pub fee_policies: FeePolicies,
+    pub peer_addresses: PeerAddresses,
+    pub close_requests: CloseRequests,
+    pub data_log: DataLogKeeper,
     pub accounting: Arc<Accounting>,
     pub events: broadcast::Sender<Event>,
     /// Notifies the channels that wait for their funding output.

@@ -13,17 +13,18 @@ use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{broadcast, watch};
 
-use crate::accounting::{Accounting, scan_blocks};
+use crate::accounting::scan_blocks;
 use crate::channel::ChannelTask;
 use crate::control::{self, ControlError, Request};
-use crate::fee_policy::FeePolicies;
-use crate::invoices::{Invoices, receive_payments};
+use crate::data_log;
+use crate::invoices::receive_payments;
 use crate::load::StepLoad;
 use crate::monitor;
 use crate::node::Node;
-use crate::payment_history::PaymentHistory;
+use crate::node_records::NodeRecords;
 use crate::payments::{self, Payments};
 use crate::peer::PeerServer;
+use crate::peer_addresses::{AddressBook, store_peer_addresses};
 use crate::recorded_preimages::restore_recorded_preimages;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
@@ -42,14 +43,8 @@ pub struct NodeParts {
     pub follower: Follower,
     /// The table `[node.limits]`.
     pub limits: NodeLimits,
-    /// The stored invoices.
-    pub invoices: Invoices,
-    /// The stored parts of the node's own payments.
-    pub payment_history: PaymentHistory,
-    /// The stored routing fees.
-    pub fee_policies: FeePolicies,
-    /// The stored history of the balances.
-    pub accounting: Accounting,
+    /// What the store of payments has.
+    pub records: NodeRecords,
     /// The key of the node id.
     pub node_key: NodeKey,
 }
@@ -78,11 +73,14 @@ impl NodeHandle {
             onchain,
             registry: Registry::default(),
             reservations: Reservations::new(&parts.limits),
-            invoices: parts.invoices,
+            invoices: parts.records.invoices,
             payments: Payments::default(),
-            payment_history: parts.payment_history,
-            fee_policies: parts.fee_policies,
-            accounting: Arc::new(parts.accounting),
+            payment_history: parts.records.payment_history,
+            fee_policies: parts.records.fee_policies,
+            peer_addresses: parts.records.peer_addresses,
+            close_requests: parts.records.close_requests,
+            data_log: parts.records.data_log,
+            accounting: Arc::new(parts.records.accounting),
             step_load: Arc::new(StepLoad::new(&parts.limits)),
             update_gate: UpdateGate::default(),
             limits: parts.limits,
@@ -104,9 +102,11 @@ impl NodeHandle {
         };
         tokio::spawn(async move {
             node.client.wait_until_recovered().await;
+            data_log::restore_memory(&node);
             node.start_channels();
             rebuilt_sender.send_replace(true);
             tokio::spawn(payments::resume_payments(node.clone()));
+            tokio::spawn(data_log::run_writer(node.clone()));
             tokio::spawn(restore_recorded_preimages(node.clone()));
             tokio::spawn(receive_payments(node.clone()));
             tokio::spawn(resolve_stalled_routes(node.clone()));
@@ -145,6 +145,25 @@ impl NodeHandle {
     /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.
     pub async fn serve_peer(&self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
         self.peer_server.serve_stream(stream).await;
+    }
+
+    /// Returns the stored addresses of the peers, once the channels are rebuilt.
+    pub async fn list_peer_addresses(&self) -> AddressBook {
+        self.wait_until_rebuilt().await;
+        self.node
+            .peer_addresses
+            .subscribe_changes()
+            .borrow()
+            .clone()
+    }
+
+    /// Replaces the stored addresses of `peer_id`, and returns once that survives this host.
+    pub async fn store_peer_addresses(
+        &self,
+        peer_id: [u8; 33],
+        addresses: Vec<String>,
+    ) -> Result<(), ControlError> {
+        store_peer_addresses(&self.node, peer_id, addresses).await
     }
 
     /// Serves one request of the operator, once the channels are rebuilt.

@@ -9,25 +9,27 @@ use lnquorum_protocol::{Backing, PaymentFilter, PaymentRecord, Route, Slot, Slot
 use parking_lot::Mutex;
 
 use crate::channel::{Offer, Outcome};
-use crate::payment_store::{PaymentStore, Record, TABLE};
+use crate::payment_store::{PaymentStore, Record};
 
 /// The steps of slot 0 after which [`Coverage::sequence`] is stored again.
 const COVERAGE_INTERVAL_STEPS: u64 = 1024;
 
 /// The parts of the node's own payments.
-pub struct PaymentHistory {
+pub(crate) struct PaymentHistory {
     store: Arc<PaymentStore>,
     parts: Mutex<BTreeMap<PartKey, Part>>,
     /// The hashes that a call is paying.
     active_hashes: Mutex<BTreeSet<[u8; 32]>>,
     coverage: Mutex<Coverage>,
+    /// The sequence of the [`Record::Coverage`] whose filter `coverage` has.
+    filter_sequence: Mutex<u64>,
 }
 
 /// Which of the voters' records the history has.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Coverage {
     /// Each record from before this step of slot 0 is in the history or in `missed_hashes`.
-    sequence: u64,
+    pub sequence: u64,
     /// The voters' filter at the last start before which they had evicted a record that this history
     /// never saw. Later payments do not fill this copy.
     missed_hashes: PaymentFilter,
@@ -35,7 +37,7 @@ pub(crate) struct Coverage {
 
 pub(crate) type PartKey = ([u8; 32], Slot, Ticket);
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Part {
     payment_hash: [u8; 32],
     route: Route,
@@ -78,22 +80,40 @@ impl Drop for PaymentGuard<'_> {
 }
 
 impl PaymentHistory {
-    /// Loads the history from `store`.
-    pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
-        let (mut parts, mut coverage) = (BTreeMap::new(), Coverage::default());
-        for record in store.read_records()? {
-            match record {
-                Record::Part(part) => drop(parts.insert(part.get_key(), part)),
-                Record::Coverage(stored) => coverage = stored,
-                _ => {}
-            }
-        }
-        Ok(Self {
+    /// Returns an empty history that writes to `store`.
+    pub fn new(store: Arc<PaymentStore>) -> Self {
+        Self {
             store,
-            parts: Mutex::new(parts),
+            parts: Mutex::default(),
             active_hashes: Mutex::default(),
-            coverage: Mutex::new(coverage),
-        })
+            coverage: Mutex::default(),
+            filter_sequence: Mutex::default(),
+        }
+    }
+
+    /// Adds what a record of the store or the data log says, unless the history knows more.
+    pub fn apply_record(&self, record: &Record) {
+        let mut coverage = self.coverage.lock();
+        match record {
+            Record::Part(part) => {
+                let mut parts = self.parts.lock();
+                if (parts.get(&part.get_key())).is_none_or(|known| part.supersedes(known)) {
+                    parts.insert(part.get_key(), *part);
+                }
+            }
+            Record::Coverage(stored) => {
+                let mut filter_sequence = self.filter_sequence.lock();
+                if stored.sequence > *filter_sequence {
+                    (*filter_sequence, coverage.missed_hashes) =
+                        (stored.sequence, stored.missed_hashes.clone());
+                }
+                coverage.sequence = coverage.sequence.max(stored.sequence);
+            }
+            Record::CoveredSequence(sequence) => {
+                coverage.sequence = coverage.sequence.max(*sequence)
+            }
+            _ => {}
+        }
     }
 
     /// Tells whether `payment_hash` may have a record that the voters evicted before this history saw it.
@@ -120,23 +140,20 @@ impl PaymentHistory {
                 writes.push(Record::Part(part));
             }
         }
-        if let Some(evicted) = records.get_evicted() {
-            let mut coverage = self.coverage.lock();
-            if evicted.max_sequence >= coverage.sequence {
-                coverage.missed_hashes = evicted.filter.clone();
-            }
-        }
-        if !writes.is_empty() || records.get_evicted().is_some() {
-            writes.push(self.raise_coverage(state));
-            let encoded = writes.iter().map(|record| {
-                let (key, value) = record.encode()?;
-                Ok((TABLE, key, Some(value)))
+        let sequence = self.coverage.lock().sequence;
+        if let Some(evicted) =
+            (records.get_evicted()).filter(|evicted| evicted.max_sequence >= sequence)
+        {
+            let record = Record::Coverage(Coverage {
+                sequence: state.sequence + 1,
+                missed_hashes: evicted.filter.clone(),
             });
-            self.store
-                .commit_writes(encoded.collect::<io::Result<_>>()?)
-                .await?;
+            self.apply_record(&record);
+            writes.push(record);
+        } else if !writes.is_empty() || records.get_evicted().is_some() {
+            writes.push(self.raise_coverage(state));
         }
-        Ok(())
+        self.store.write_records(writes).await
     }
 
     /// Notes `state`, the result of this process's step after [`Self::import_state`]. The history has
@@ -153,9 +170,9 @@ impl PaymentHistory {
     }
 
     fn raise_coverage(&self, state: &SlotState) -> Record {
-        let mut coverage = self.coverage.lock();
-        coverage.sequence = state.sequence + 1;
-        Record::Coverage(coverage.clone())
+        let record = Record::CoveredSequence(state.sequence + 1);
+        self.apply_record(&record);
+        record
     }
 
     /// Starts a payment unless an earlier part of `payment_hash` may have been paid. `certified_parts`
@@ -289,6 +306,21 @@ pub(crate) fn build_resumed_offer(record: PaymentRecord) -> Offer {
 }
 
 impl Part {
+    pub fn is_pending(self) -> bool {
+        self.status == PartStatus::Pending
+    }
+
+    /// Tells whether this status of a part says more than that of `known`.
+    pub fn supersedes(self, known: &Self) -> bool {
+        let rank_status = |status| match status {
+            PartStatus::Pending => 0,
+            PartStatus::Unknown => 1,
+            PartStatus::Failed => 2,
+            PartStatus::Fulfilled => 3,
+        };
+        rank_status(self.status) > rank_status(known.status)
+    }
+
     fn to_record(self) -> PaymentRecord {
         PaymentRecord {
             payment_hash: self.payment_hash,
@@ -318,6 +350,7 @@ mod tests {
     use lnquorum_protocol::Evidence;
 
     use super::*;
+    use crate::NodeRecords;
 
     /// Otherwise each start would copy the voters' filter, and refuse the new hashes that match it.
     #[tokio::test]
@@ -328,14 +361,21 @@ mod tests {
             ..Coverage::default()
         };
         store.write_record(Record::Coverage(coverage)).await?;
-        assert_eq!(PaymentHistory::load(store)?.coverage.lock().sequence, 7);
+        assert_eq!(
+            NodeRecords::load(store)?
+                .payment_history
+                .coverage
+                .lock()
+                .sequence,
+            7
+        );
         Ok(())
     }
 
     #[tokio::test]
     async fn hash_is_paid_again_only_after_every_part_has_failed() -> io::Result<()> {
         let store = Arc::new(PaymentStore::default());
-        let open = || PaymentHistory::load(store.clone()).unwrap();
+        let open = || NodeRecords::load(store.clone()).unwrap().payment_history;
         let find_refusal = |certified_parts: &[_], is_approved| {
             open()
                 .start_payment([1; 32], certified_parts, is_approved)

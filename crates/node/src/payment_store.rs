@@ -1,19 +1,21 @@
-//! The durable records of the node's invoices, their receipts, its own payments and its routing fees.
-//! [`crate::Accounting`] has the other tables of the store.
+//! The durable records of the node's invoices, their receipts, its own payments, its routing fees, its peers'
+//! addresses and its close requests. [`crate::Accounting`] has the other tables of the store.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_protocol::Source;
+use lnquorum_protocol::{Slot, Source};
 use lnquorum_storage::{Batch, StorageError, Store, Table, Watermark};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, RwLock, RwLockWriteGuard, SetOnce};
 
+use crate::close_requests::CloseRequest;
 use crate::fee_policy::FeePolicy;
 use crate::legacy;
 use crate::payment_history::{Coverage, Part, PartKey};
@@ -23,21 +25,28 @@ const WATERMARK_FILE: &str = "payments.watermark";
 pub(crate) const TABLE: Table = Table(0);
 /// Its highest key is the store's revision. With one value, concurrent commits could lower it.
 const REVISION_TABLE: Table = Table(5);
+/// How much of the data log [`TABLE`] has.
+pub(crate) const POSITION_TABLE: Table = Table(6);
+/// The records that the data log lacks, by a big-endian row number.
+pub(crate) const OUTBOX_TABLE: Table = Table(7);
 
 /// A key of a table with its new value; `None` deletes it.
 pub(crate) type Write = (Table, Vec<u8>, Option<Vec<u8>>);
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
-/// The records of [`crate::Invoices`], [`crate::PaymentHistory`], [`crate::FeePolicies`] and
-/// [`crate::Accounting`].
+/// The store behind the [`crate::NodeRecords`].
 pub struct PaymentStore {
     backend: Backend,
     /// The error of the first write that failed.
     failure: SetOnce<String>,
+    next_outbox_number: AtomicU64,
+    outbox_filled: Notify,
+    /// Shared by this host's own writes, and exclusive while the data log's records are compared and written.
+    write_lock: RwLock<()>,
 }
 
 enum Backend {
-    Disk(Store, Arc<Mutex<Revisions>>),
+    Disk(Store, Mutex<Revisions>),
     /// The records by table.
     Memory(Mutex<BTreeMap<u8, Records>>),
 }
@@ -50,7 +59,7 @@ struct Revisions {
 }
 
 /// A value of the store. A new format adds a variant.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
     Invoice {
         preimage: [u8; 32],
@@ -73,6 +82,14 @@ pub(crate) enum Record {
         sources: Vec<Source>,
     },
     Coverage(Coverage),
+    /// Raises the sequence of the [`Coverage`], without a copy of its filter.
+    CoveredSequence(u64),
+    /// Without an address, the peer is not dialed.
+    PeerAddresses {
+        peer_id: [u8; 33],
+        addresses: Vec<String>,
+    },
+    CloseRequest(CloseRequest),
 }
 
 /// The order of the variants makes an invoice load before its receipt.
@@ -83,6 +100,9 @@ enum RecordKey {
     Part(PartKey),
     FeePolicy(Option<ChannelId>),
     Coverage,
+    CoveredSequence,
+    PeerAddresses([u8; 33]),
+    CloseRequest(Slot, bool),
 }
 
 impl PaymentStore {
@@ -91,7 +111,7 @@ impl PaymentStore {
     pub fn open(data_directory: &Path) -> io::Result<Self> {
         let (store, revisions) = open_current_store(data_directory).map_err(io::Error::other)?;
         legacy::migrate_files(data_directory, &store)?;
-        Ok(Self::new(Backend::Disk(store, Arc::new(revisions))))
+        Ok(Self::new(Backend::Disk(store, revisions)))
     }
 
     /// Opens the store of a stopped node. Returns `None` if `data_directory` has none.
@@ -115,15 +135,15 @@ impl PaymentStore {
         }
     }
 
-    /// Runs `read` on the blocking pool, unless the store is in memory: a simulation has one thread.
-    pub(crate) async fn run_read<T: Send + 'static>(
+    /// Runs `work` on the blocking pool, unless the store is in memory: a simulation has one thread.
+    pub(crate) async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
-        read: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let store = self.clone();
         match self.backend {
-            Backend::Memory(_) => read(self),
-            Backend::Disk(..) => tokio::task::spawn_blocking(move || read(&store)).await?,
+            Backend::Memory(_) => work(self),
+            Backend::Disk(..) => tokio::task::spawn_blocking(move || work(&store)).await?,
         }
     }
 
@@ -131,6 +151,9 @@ impl PaymentStore {
         Self {
             backend,
             failure: SetOnce::new(),
+            next_outbox_number: AtomicU64::new(0),
+            outbox_filled: Notify::new(),
+            write_lock: RwLock::default(),
         }
     }
 
@@ -183,17 +206,100 @@ impl PaymentStore {
             .collect()
     }
 
-    /// Returns once `record` is durable. After an error the record may or may not be stored, and
-    /// every later write fails.
-    pub(crate) async fn write_record(&self, record: Record) -> io::Result<()> {
-        let (key, value) = record.encode()?;
-        self.commit_writes(vec![(TABLE, key, Some(value))]).await
+    /// Returns the value of `key` in `table`. It blocks on the disk.
+    pub(crate) fn read_value(&self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        match &self.backend {
+            Backend::Memory(tables) => {
+                Ok((tables.lock().get(&table.0)).and_then(|records| records.get(key).cloned()))
+            }
+            Backend::Disk(store, _) => store.get(table, key).map_err(io::Error::other),
+        }
     }
 
-    /// Like [`Self::write_record`], for all of `writes` atomically.
-    pub(crate) async fn commit_writes(&self, writes: Vec<Write>) -> io::Result<()> {
+    /// Returns the record with the encoded `key`. It blocks on the disk.
+    pub(crate) fn read_record(&self, key: &[u8]) -> io::Result<Option<Record>> {
+        (self
+            .read_value(TABLE, key)?
+            .map(|value| borsh::from_slice(&value)))
+        .transpose()
+    }
+
+    /// [`Self::write_records`] for one.
+    pub(crate) async fn write_record(self: &Arc<Self>, record: Record) -> io::Result<()> {
+        self.write_records(vec![record]).await
+    }
+
+    /// Returns once `records` are durable, and in the outbox for the data log. After an error they may or
+    /// may not be stored, and every later write fails.
+    pub(crate) async fn write_records(
+        self: &Arc<Self>,
+        mut records: Vec<Record>,
+    ) -> io::Result<()> {
+        let encode =
+            |record: &Record| Ok((TABLE, record.encode_key(), Some(borsh::to_vec(record)?)));
+        let mut writes = records.iter().map(encode).collect::<io::Result<Vec<_>>>()?;
+        records.retain(Record::is_published);
+        writes.extend(self.build_outbox_writes(&records)?);
+        let _guard = self.write_lock.read().await;
+        self.commit_writes(writes).await?;
+        if !records.is_empty() {
+            self.outbox_filled.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Delays [`Self::write_records`] until the result is dropped.
+    pub(crate) async fn exclude_own_writes(&self) -> RwLockWriteGuard<'_, ()> {
+        self.write_lock.write().await
+    }
+
+    /// Returns the writes that add `records` to the end of the outbox.
+    pub(crate) fn build_outbox_writes(&self, records: &[Record]) -> io::Result<Vec<Write>> {
+        let encode = |record| {
+            let number = self.next_outbox_number.fetch_add(1, Ordering::Relaxed);
+            Ok((
+                OUTBOX_TABLE,
+                number.to_be_bytes().to_vec(),
+                Some(borsh::to_vec(record)?),
+            ))
+        };
+        records.iter().map(encode).collect()
+    }
+
+    /// Continues the numbers of the outbox after its stored rows. It blocks on the disk.
+    pub(crate) fn load_outbox_number(&self) -> io::Result<()> {
+        let last_key = self
+            .read_range(OUTBOX_TABLE, &[], usize::MAX)?
+            .into_keys()
+            .next_back();
+        let last_number = last_key.and_then(|key| Some(u64::from_be_bytes(key.try_into().ok()?)));
+        let next_number = last_number.map_or(0, |number| number.saturating_add(1));
+        self.next_outbox_number
+            .fetch_max(next_number, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Waits until the outbox has got a row since the last call.
+    pub(crate) async fn wait_for_outbox(&self) {
+        self.outbox_filled.notified().await;
+    }
+
+    /// Returns once all of `writes` are durable, atomically. After an error they may or may not be stored,
+    /// and every later write fails.
+    pub(crate) async fn commit_writes(self: &Arc<Self>, writes: Vec<Write>) -> io::Result<()> {
+        match writes.is_empty() {
+            true => Ok(()),
+            false => {
+                self.run_blocking(|store| store.commit_blocking(writes))
+                    .await
+            }
+        }
+    }
+
+    /// [`Self::commit_writes`] that blocks on the disk.
+    pub(crate) fn commit_blocking(&self, writes: Vec<Write>) -> io::Result<()> {
         let (store, revisions) = match &self.backend {
-            Backend::Disk(store, revisions) => (store.clone(), revisions.clone()),
+            Backend::Disk(store, revisions) => (store, revisions),
             Backend::Memory(tables) => {
                 let mut tables = tables.lock();
                 for (table, key, value) in writes {
@@ -214,14 +320,16 @@ impl PaymentStore {
                 None => batch.delete(table, key),
             }
         }
-        let commit = move || match is_revision {
-            true => commit_revision(&store, &revisions, batch),
+        let result = match is_revision {
+            true => commit_revision(store, revisions, batch),
             false => store.commit(batch),
         };
-        let result = tokio::task::spawn_blocking(commit).await?;
-        result
-            .inspect_err(|error| drop(self.failure.set(error.to_string())))
-            .map_err(io::Error::other)
+        (result.map_err(io::Error::other)).inspect_err(|error| self.record_failure(error))
+    }
+
+    /// Stops the node, whose store cannot be read or written.
+    pub(crate) fn record_failure(&self, error: &io::Error) {
+        self.failure.set(error.to_string()).ok();
     }
 
     /// Waits until a write has failed, and returns its error.
@@ -282,18 +390,81 @@ impl Default for PaymentStore {
 }
 
 impl Record {
-    /// Returns the key and the value to store.
-    pub fn encode(&self) -> io::Result<(Vec<u8>, Vec<u8>)> {
+    /// Returns the key under which the record is stored.
+    pub fn encode_key(&self) -> Vec<u8> {
         let key = match self {
             Self::Invoice { preimage, .. } => RecordKey::Invoice(compute_payment_hash(preimage)),
             Self::Receipt { payment_hash, .. } | Self::LegacyReceipt { payment_hash, .. } => {
                 RecordKey::Receipt(*payment_hash)
             }
             Self::Coverage(_) => RecordKey::Coverage,
+            Self::CoveredSequence(_) => RecordKey::CoveredSequence,
             Self::Part(part) => RecordKey::Part(part.get_key()),
             Self::FeePolicy { channel_id, .. } => RecordKey::FeePolicy(*channel_id),
+            Self::PeerAddresses { peer_id, .. } => RecordKey::PeerAddresses(*peer_id),
+            Self::CloseRequest(request) => RecordKey::CloseRequest(request.slot, request.is_forced),
         };
-        Ok((borsh::to_vec(&key)?, borsh::to_vec(self)?))
+        borsh::to_vec(&key).expect("writing to a vector cannot fail")
+    }
+
+    /// Returns the key and the value to store.
+    pub fn encode(&self) -> io::Result<(Vec<u8>, Vec<u8>)> {
+        Ok((self.encode_key(), borsh::to_vec(self)?))
+    }
+
+    /// Tells whether this record from the data log replaces `known`, which has its key. What passes through
+    /// an outbox can be older than that.
+    pub fn supersedes(&self, known: &Self) -> bool {
+        match (self, known) {
+            (Self::Part(part), Self::Part(known)) => part.supersedes(known),
+            (Self::Coverage(coverage), Self::Coverage(known)) => coverage.sequence > known.sequence,
+            (Self::CoveredSequence(sequence), Self::CoveredSequence(known)) => sequence > known,
+            (Self::CloseRequest(request), Self::CloseRequest(known)) => {
+                request.change_count > known.change_count
+            }
+            _ => self != known,
+        }
+    }
+
+    /// Tells whether the outbox takes the record. The voters have a pending part anyway, and a late
+    /// empty receipt would reopen a paid invoice.
+    pub fn is_published(&self) -> bool {
+        match self {
+            Self::Part(part) => !part.is_pending(),
+            Self::Receipt { sources, .. } => !sources.is_empty(),
+            _ => true,
+        }
+    }
+
+    /// Tells whether the record from an outbox is wrong without those that were published before it.
+    pub fn needs_earlier_entries(&self) -> bool {
+        matches!(
+            self,
+            Self::Invoice { .. } | Self::Coverage(_) | Self::CoveredSequence(_)
+        )
+    }
+
+    /// Returns the hash of the invoice that this record creates.
+    pub fn get_invoice_hash(&self) -> Option<[u8; 32]> {
+        match self {
+            Self::Invoice { preimage, .. } => Some(compute_payment_hash(preimage)),
+            _ => None,
+        }
+    }
+
+    /// Returns the hash of the invoice that this record closes.
+    pub fn get_paid_hash(&self) -> Option<[u8; 32]> {
+        match self {
+            Self::Receipt {
+                payment_hash,
+                sources,
+            }
+            | Self::LegacyReceipt {
+                payment_hash,
+                sources,
+            } => (!sources.is_empty()).then_some(*payment_hash),
+            _ => None,
+        }
     }
 }
 
@@ -312,7 +483,7 @@ mod tests {
                 preimage,
                 amount_msat: 1,
             };
-            (PaymentStore::open(directory.path())?.write_record(invoice)).await?;
+            (Arc::new(PaymentStore::open(directory.path())?).write_record(invoice)).await?;
         }
         let receipt = Record::Receipt {
             payment_hash: compute_payment_hash(&preimage),
@@ -321,7 +492,7 @@ mod tests {
                 htlc_id: 0,
             }],
         };
-        (PaymentStore::open(current.path())?.write_record(receipt)).await?;
+        (Arc::new(PaymentStore::open(current.path())?).write_record(receipt)).await?;
         assert_eq!(PaymentStore::open(current.path())?.read_records()?.len(), 2);
 
         let store_path = current.path().join(STORE_DIRECTORY);
@@ -353,7 +524,7 @@ mod tests {
             amount_msat: 1_074_000_000,
         };
         let (_, value) = record.encode()?;
-        (PaymentStore::open(directory.path())?.write_record(record)).await?;
+        (Arc::new(PaymentStore::open(directory.path())?).write_record(record)).await?;
         let store_path = directory.path().join(STORE_DIRECTORY);
         for entry in fs::read_dir(&store_path)? {
             let path = entry?.path();

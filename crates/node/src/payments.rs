@@ -128,6 +128,7 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
                 .into(),
         ));
     }
+    crate::data_log::check_capacity(node)?;
     let backing = match approval {
         Some(approval) => {
             let result = add_payment(node, &request, approval).await;

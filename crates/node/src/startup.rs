@@ -16,12 +16,9 @@ use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::accounting::Accounting;
 use crate::control;
-use crate::fee_policy::FeePolicies;
-use crate::invoices::Invoices;
 use crate::node_handle::{NodeHandle, NodeParts};
-use crate::payment_history::PaymentHistory;
+use crate::node_records::NodeRecords;
 use crate::payment_store::PaymentStore;
 use crate::peer::MAX_HANDSHAKE_COUNT;
 use crate::rotation::RotationHandle;
@@ -98,20 +95,14 @@ pub async fn run_node(
     let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
     let payment_store =
         Arc::new(PaymentStore::open(&directory.data_directory).map_err(build_read_error)?);
-    let invoices = Invoices::load(payment_store.clone()).map_err(build_read_error)?;
-    let payment_history = PaymentHistory::load(payment_store.clone()).map_err(build_read_error)?;
-    let fee_policies = FeePolicies::load(payment_store.clone()).map_err(build_read_error)?;
-    let accounting = Accounting::load(payment_store.clone()).map_err(build_read_error)?;
+    let records = NodeRecords::load(payment_store.clone()).map_err(build_read_error)?;
     let peer_listener = bind_listener(config.peer_listen)?;
 
     let handle = NodeHandle::start(NodeParts {
         client: client.clone(),
         follower,
         limits: fit_descriptor_limit(config.limits),
-        invoices,
-        payment_history,
-        fee_policies,
-        accounting,
+        records,
         node_key: NodeKey::derive(&directory.identity),
     });
     let node = &handle.node;

@@ -43,7 +43,11 @@ pub fn check_size(
     check_byte_count(name, count_encoded_bytes(value), limit_bytes)
 }
 
-fn check_byte_count(name: &str, size_bytes: usize, limit_bytes: usize) -> Result<(), Refusal> {
+pub(crate) fn check_byte_count(
+    name: &str,
+    size_bytes: usize,
+    limit_bytes: usize,
+) -> Result<(), Refusal> {
     if size_bytes > limit_bytes {
         return Err(Refusal::TooLarge {
             name: name.to_owned(),
@@ -65,16 +69,25 @@ impl Step {
 impl Transition {
     /// Checks [`MAX_STATE_BYTES`].
     pub fn check_size(&self) -> Result<(), Refusal> {
-        let split = self.state.split_payment_records();
+        let log_split = self.state.split_data_log();
+        let (state, log_bytes) = match &log_split {
+            Some((state, data_log)) => (state, data_log.count_bytes()),
+            None => (&*self.state, 0),
+        };
+        let split = state.split_payment_records();
         let (state, record_bytes) = match &split {
             Some((state, records)) => (state, records.count_entry_bytes()),
-            None => (&*self.state, 0),
+            None => (state, 0),
         };
         let size_bytes = match state.abridge_table() {
             Some(abridged) => count_encoded_bytes(&abridged.state) + abridged.entry_bytes,
             None => count_encoded_bytes(state),
         };
-        check_byte_count("state", size_bytes + record_bytes, MAX_STATE_BYTES)
+        check_byte_count(
+            "state",
+            size_bytes + record_bytes + log_bytes,
+            MAX_STATE_BYTES,
+        )
     }
 }
 

@@ -270,6 +270,8 @@ pub enum Operation {
     PublishFeeOutputPlan(Arc<crate::fee_outputs::FeeOutputPlan>),
     /// Adds and removes the receipts of received payments, on [`crate::PAYMENT_SLOT`].
     UpdateReceipts(crate::ReceiptUpdate),
+    /// Trims the node's data log and appends to it, on [`crate::PAYMENT_SLOT`].
+    UpdateDataLog(crate::DataLogUpdate),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

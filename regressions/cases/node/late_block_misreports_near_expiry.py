@@ -1,32 +1,34 @@
 """A complete payment that is too near its expiry only at the decision fails with `mpp_timeout`.
 
-BOLT 4 requires `incorrect_or_unknown_payment_details`. The node is paused once it has stored the payment's part.
+BOLT 4 requires `incorrect_or_unknown_payment_details`. The node's ledger answers only after the blocks.
 --control: the blocks arrive before that part is irrevocable.
 """
 
-import signal
 import struct
-from pathlib import Path
 
-from checks import wait_until
-from multi_part_harness import send_first_parts, signal_on_receipt
+from multi_part_harness import send_first_parts
 from node_harness import run_scenario
+from receipt_harness import insert_ledger_proxy
 from wire_channel import UPDATE_FAIL
+from wire_htlcs import process_messages
 
 AMOUNT_MSAT, EXPIRY_BLOCKS, MINED_BLOCK_COUNT = 10_000_000, 22, 3
 
 
 def check_failure(cluster, is_control):
-    (channel,), process = send_first_parts(cluster, [AMOUNT_MSAT], EXPIRY_BLOCKS), cluster.get_last_process()
+    ledger_proxy = insert_ledger_proxy(cluster)
+    cluster.restart_node()
+    (channel,) = send_first_parts(cluster, [AMOUNT_MSAT], EXPIRY_BLOCKS)
     if is_control:
         cluster.mine_and_wait(MINED_BLOCK_COUNT)
         channel.send_revocation()
     else:
-        with signal_on_receipt(cluster, process, signal.SIGSTOP):
-            channel.send_revocation()
-            wait_until(lambda: "(stopped)" in Path(f"/proc/{process.pid}/status").read_text(), "the stored part")
+        # The node accepts the part, and then polls the ledger's tip before its decision.
+        ledger_proxy.gate = lambda: True
+        channel.send_revocation()
+        process_messages(channel, 2)
         cluster.call_ledger("simmine", MINED_BLOCK_COUNT)
-        process.send_signal(signal.SIGCONT)
+        ledger_proxy.gate = None
     reason = channel.receive_update(UPDATE_FAIL)[42:]
     expected = struct.pack(">HQI", 0x400F, AMOUNT_MSAT, cluster.get_height())
     return None if reason == expected else f"expected the reason {expected.hex()}, got {reason.hex()}"

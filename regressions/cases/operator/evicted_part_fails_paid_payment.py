@@ -5,6 +5,7 @@ A generated history file of format 1 stands in for 8,191 later payments.
 """
 
 import hashlib
+import shutil
 import struct
 import time
 
@@ -23,6 +24,8 @@ def check_payment(cluster, is_control):
     require_true(payer.run_payment(1, 10_000)[0] == 0 and payer.run_payment(2, 700_000)[0] == 0, "a payment failed")
     cluster.stop_process("node")
     parts = map(encode_paid_part, range(8190 if is_control else 8191))
+    # Only a store that has never had the data log publishes the file, which trims the first two payments.
+    shutil.rmtree(cluster.directory / "node/data/payments")
     (cluster.directory / "node/data/payments-v1").write_bytes(b"".join(parts))
     payer.switch_host("node")
     time.sleep(15)

@@ -1,7 +1,9 @@
-"""`status` must report that a standby charges no routing fees, also after its restart, until `fees set`.
+"""A standby must have the routing fees, also after its restart, so `status` reports no `no_routing_fees`.
 
 With --control the first host restarts instead.
 """
+
+import json
 
 from deployment import run_check
 from sim_peers import Peers
@@ -12,20 +14,17 @@ def check_status(cluster, is_control):
     Peers(cluster, 1).open_channels([(0, 1_000_000, 0)])
     cluster.run_command("fees set --dir node --base-msat 1000 --proportional-ppm 250")
     cluster.run_command("setup restore --dir node1 --backup node.backup")
-
-    def is_reported():
-        return any(problem["code"] == "no_routing_fees" for problem in cluster.get_status()["problems"])
-
-    reports = []
+    results = []
     for _ in range(2):
         cluster.stop_processes([cluster.node_name])
         cluster.start_participants(["node" if is_control else "node1"])
         assert cluster.wait_until_healthy()
-        reports.append(is_reported())
-    cluster.run_command(f"fees set --dir {cluster.node_name} --base-msat 0 --proportional-ppm 0")
-    reports.append(is_reported())
-    expected = [not is_control, not is_control, False]
-    return reports == expected, f"the reports {expected}", reports
+        fees = json.loads(cluster.run_command(f"fees show --dir {cluster.node_name}"))["default"]
+        results.append(
+            (fees, [problem["code"] for problem in cluster.get_status()["problems"]].count("no_routing_fees"))
+        )
+    expected = [({"base_msat": 1000, "proportional_ppm": 250}, 0)] * 2
+    return results == expected, f"the fees and reports {expected}", results
 
 
 run_check(check_status)

@@ -218,7 +218,7 @@ impl Client {
         };
         let calls = slots.iter().filter_map(|&slot| {
             let certified = self.get_certified(slot)?;
-            if certified.state.payments.allowances.is_some() {
+            if certified.state.payments.is_transferred_by_steps() {
                 self.send_state(&mut self.lock_link(voter), certified);
                 return None;
             }

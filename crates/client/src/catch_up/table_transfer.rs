@@ -59,10 +59,10 @@ impl TableProgress {
 }
 
 impl Client {
-    /// Keeps `step`, which has produced `certified`, if that has the allowance table.
+    /// Keeps `step`, which has produced `certified`, if that has the allowance table or the data log.
     pub(crate) fn retain_table_step(&self, step: &Arc<SignedStep>, certified: &CertifiedState) {
         let table = &certified.state.payments;
-        if table.allowances.is_none() {
+        if !table.is_transferred_by_steps() {
             return;
         }
         let (header, mut recent) = (step.step.header, self.shared.recent_table_steps.lock());
@@ -86,7 +86,7 @@ impl Client {
     /// Queues what brings the voter of `link` to `certified`.
     pub(crate) fn send_state(&self, link: &mut LinkState, certified: Arc<CertifiedState>) {
         let StepHeader { slot, sequence, .. } = certified.certificate.header;
-        if certified.state.payments.allowances.is_none() {
+        if !certified.state.payments.is_transferred_by_steps() {
             return link.send(Request::Adopt(certified), Waiter::Delivery(slot));
         }
         let progress = &mut link.table_progress;

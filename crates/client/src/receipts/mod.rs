@@ -62,7 +62,7 @@ impl PaymentReceiver {
         let inherited = self.inherit_parts();
         let tasks = join4(
             self.restore_payments(&inherited, host),
-            self.run_table_steps(),
+            self.run_table_steps(host),
             self.settle_receipts(host),
             self.expire_holds(host),
         );
@@ -71,6 +71,11 @@ impl PaymentReceiver {
             () = self.client.wait_until_fenced() => {}
             _ = tasks => {}
         }
+    }
+
+    /// Tells whether all that earlier processes have decided is known.
+    pub fn is_restored(&self) -> bool {
+        self.state.borrow().is_restored
     }
 
     /// Waits until all that earlier processes have decided is known.

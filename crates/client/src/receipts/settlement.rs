@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all, try_join_all};
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::{
-    HtlcPreimage, LiveHtlc, MAX_RECEIPT_PART_COUNT, Outcome, PAYMENT_SLOT, Publisher, Receipt,
-    ReceiptTable, Request, Settlement, SettlementAction, SettlementReports, Slot, Source,
+    DataLogUpdate, HtlcPreimage, LiveHtlc, MAX_RECEIPT_PART_COUNT, Outcome, PAYMENT_SLOT,
+    Publisher, Receipt, ReceiptTable, Request, Settlement, SettlementAction, SettlementReports,
+    Slot, Source,
 };
 use tokio::time::timeout;
 
@@ -35,6 +36,11 @@ pub trait PaymentHost: Sync {
         async {}
     }
 
+    /// Returns what the step that adds `receipts` appends to the data log.
+    fn build_log_update(&self, _receipts: &[Arc<Receipt>]) -> Option<DataLogUpdate> {
+        None
+    }
+
     /// Tells whether the process is closing the channel of `slot`, before any voter knows.
     fn is_closing(&self, _slot: Slot) -> bool {
         false
@@ -47,6 +53,11 @@ pub(super) async fn fetch_height(host: &impl PaymentHost) -> Option<u32> {
 }
 
 impl Client {
+    /// Returns the cipher of the data log's entries.
+    pub fn derive_data_cipher(&self) -> lnquorum_crypto::DataCipher {
+        self.shared.options.identity.derive_data_cipher()
+    }
+
     /// Returns the receipts in the latest known state of [`PAYMENT_SLOT`].
     pub fn get_receipts(&self) -> ReceiptTable {
         (self.get_state(PAYMENT_SLOT)).map_or_else(ReceiptTable::default, |state| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lnquorum_protocol::{Operation, PAYMENT_SLOT, PartStatus, ReceiptUpdate};
 use tokio::time::{sleep, timeout};
 
-use super::{PaymentReceiver, ReceiverState};
+use super::{PaymentHost, PaymentReceiver, ReceiverState};
 use crate::StepRequest;
 use crate::error::{ClientError, Result};
 
@@ -15,7 +15,7 @@ const REMOVAL_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl PaymentReceiver {
-    pub(super) async fn run_table_steps(&self) {
+    pub(super) async fn run_table_steps(&self, host: &impl PaymentHost) {
         loop {
             let is_due = |state: &ReceiverState| state.needs_step || !state.queued.is_empty();
             timeout(REMOVAL_INTERVAL, self.wait_until(is_due))
@@ -30,7 +30,7 @@ impl PaymentReceiver {
                 continue;
             }
             // After an error the step may be pending. A later one, without an effect, finishes or voids it.
-            while let Err(error) = self.submit_update(std::mem::take(&mut update)).await {
+            while let Err(error) = self.submit_update(std::mem::take(&mut update), host).await {
                 tracing::debug!(%error, "cannot update the receipts; retrying");
                 if error != ClientError::Superseded {
                     sleep(RETRY_DELAY).await;
@@ -75,13 +75,16 @@ impl PaymentReceiver {
         }
     }
 
-    async fn submit_update(&self, update: ReceiptUpdate) -> Result<()> {
+    async fn submit_update(&self, update: ReceiptUpdate, host: &impl PaymentHost) -> Result<()> {
         if self.client.get_state(PAYMENT_SLOT).is_none() {
             self.client.reserve_payment_slot().await?;
         }
+        let log_update = (!update.added.is_empty()).then(|| host.build_log_update(&update.added));
+        let mut operations = vec![Operation::UpdateReceipts(update)];
+        operations.extend(log_update.flatten().map(Operation::UpdateDataLog));
         let step = self.client.submit(StepRequest {
             slot: PAYMENT_SLOT,
-            operations: vec![Operation::UpdateReceipts(update)],
+            operations,
             note: Vec::new(),
             peer_nonce: None,
         });

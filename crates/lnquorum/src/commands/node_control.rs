@@ -124,7 +124,7 @@ impl RecordSource {
         Ok(match self {
             Self::Node(client) => client.call(Request::GetFees).await?,
             Self::Directory(path) => {
-                FeePolicies::load(PaymentStore::open(path)?.into())?.build_schedule()
+                FeePolicies::load(&PaymentStore::open(path)?)?.build_schedule()
             }
         })
     }

@@ -120,7 +120,7 @@ struct Scanner {
 
 /// Records each block that reaches `confirmation_depth`. Fails if the stored state cannot be read.
 pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
-    let (height, outputs, first_tip) = node.accounting.store.run_read(read_progress).await?;
+    let (height, outputs, first_tip) = node.accounting.store.run_blocking(read_progress).await?;
     let mut changes = node.follower.subscribe_changes();
     let mut scanner = Scanner {
         node,

@@ -151,7 +151,7 @@ impl Accounting {
             store.read_range(ENTRY_TABLE, &first_key, PAGE_ENTRY_COUNT + 1)
         };
         let mut page = HistoryPage::default();
-        for (key_bytes, value) in self.store.run_read(read).await? {
+        for (key_bytes, value) in self.store.run_blocking(read).await? {
             let key: EntryKey = borsh::from_slice(&key_bytes)?;
             let time_s = u64::from_be_bytes(key.time_s);
             if request.until_s.is_some_and(|until_s| time_s >= until_s) {

@@ -12,7 +12,7 @@ use lnquorum_protocol::{Backing, Operation, Phase};
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 
-use super::{Annotation, ChannelTask, Input, LONG_RETRY_DELAY, Offer, Outcome};
+use super::{ChannelTask, Input, LONG_RETRY_DELAY, Offer, Outcome};
 use crate::control::ControlError;
 use crate::monitor::{FUNDING_SPENT_REASON, HTLC_DEADLINE_REASON, REQUESTED_REASON};
 use crate::peer::Connection;
@@ -109,7 +109,7 @@ impl ChannelTask {
             .into_found()
             .is_none()
             || self.node.follower.is_known_spent(&outpoint)
-            || Annotation::load(&self.node.client, self.handle.slot).is_force_close_requested
+            || crate::control::closing::is_close_requested(&self.node, self.handle.slot, true)
         {
             return false;
         }

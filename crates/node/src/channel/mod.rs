@@ -54,7 +54,7 @@ use self::queues::{QueuedOffer, Resolution};
 pub(crate) use self::reply_timeout::REPLY_TIMEOUT;
 use self::session::Session;
 use crate::control::ControlError;
-use crate::control::closing::continue_force_close;
+use crate::control::closing::{continue_force_close, is_close_requested};
 use crate::node::Node;
 use crate::peer::Connection;
 
@@ -122,11 +122,10 @@ impl ChannelTask {
         (task.needs_resume, task.is_unrebuilt) = (true, true);
         task.drop_outdated_instructions();
         task.restore_funding_plan();
-        let annotation = Annotation::load(&task.node.client, task.handle.slot);
-        if annotation.is_shutdown_requested {
+        if is_close_requested(&task.node, task.handle.slot, false) {
             task.begin_shutdown();
         }
-        if annotation.is_force_close_requested {
+        if is_close_requested(&task.node, task.handle.slot, true) {
             tokio::spawn(continue_force_close(task.node.clone(), task.handle.clone()));
         }
         tokio::spawn(task.run());

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Txid;
-use lnquorum_client::ClientError;
+use lnquorum_client::{ClientError, LogError};
 use lnquorum_onchain::{OnChainError, is_viable_mutual_close};
-use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Phase, Slot};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::ControlError;
 use crate::channel::{Annotation, ChannelHandle, Input};
+use crate::close_requests::CloseRequest;
 use crate::node::Node;
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,7 +30,7 @@ pub(super) async fn force_close(
             "the channel has no commitment".into(),
         ));
     }
-    store_force_close_request(node, handle, true).await?;
+    store_close_request(node, handle.slot, true, true).await?;
     attempt_force_close(node, handle).await.map_err(|error| {
         tokio::spawn(continue_force_close(node.clone(), handle.clone()));
         build_pending_error(error)
@@ -43,13 +44,48 @@ pub(crate) async fn continue_force_close(node: Arc<Node>, handle: Arc<ChannelHan
     }
 }
 
-async fn store_force_close_request(
+/// Acts on a request that an earlier process has published in a step that this one has finished.
+pub(crate) fn resume_close(node: &Arc<Node>, request: CloseRequest) {
+    let handle = (node.registry.find_by_slot(request.slot)).filter(|_| request.is_active());
+    match handle {
+        Some(handle) if request.is_forced => {
+            drop(tokio::spawn(continue_force_close(node.clone(), handle)))
+        }
+        Some(handle) => handle.send_input(Input::Shutdown(oneshot::channel().0)),
+        None => {}
+    }
+}
+
+/// Tells whether the operator has asked any host for that kind of close.
+pub(crate) fn is_close_requested(node: &Node, slot: Slot, is_forced: bool) -> bool {
+    node.close_requests
+        .find_request(slot, is_forced)
+        .unwrap_or_else(|| {
+            let annotation = Annotation::load(&node.client, slot);
+            match is_forced {
+                true => annotation.is_force_close_requested,
+                false => annotation.is_shutdown_requested,
+            }
+        })
+}
+
+/// Makes a request or its withdrawal durable in both stores of this host, without a step.
+async fn store_close_request(
     node: &Node,
-    handle: &ChannelHandle,
-    is_requested: bool,
+    slot: Slot,
+    is_forced: bool,
+    is_active: bool,
 ) -> Result<(), ClientError> {
-    let update = |annotation: &mut Annotation| annotation.is_force_close_requested = is_requested;
-    Annotation::update(&node.client, handle.slot, update).await
+    let update = |annotation: &mut Annotation| match is_forced {
+        true => annotation.is_force_close_requested = is_active,
+        false => annotation.is_shutdown_requested = is_active,
+    };
+    let (annotated, stored) = tokio::join!(
+        Annotation::update(&node.client, slot, update),
+        node.close_requests
+            .store_request(slot, is_forced, is_active)
+    );
+    annotated.and(stored.map_err(|error| LogError(error.to_string()).into()))
 }
 
 /// Returns only a transaction that the ledger has.
@@ -57,7 +93,7 @@ async fn attempt_force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid
     if !handle.is_closing()
         && let Some(txid) = find_viable_close(node, handle).await?
     {
-        store_force_close_request(node, handle, false).await?;
+        store_close_request(node, handle.slot, true, false).await?;
         return Ok(txid);
     }
     let reason = "the operator requested a force close";
@@ -86,8 +122,7 @@ pub(super) async fn negotiate_close(
             "the channel is already closing on the ledger".into(),
         ));
     }
-    let update = |annotation: &mut Annotation| annotation.is_shutdown_requested = true;
-    Annotation::update(&node.client, handle.slot, update).await?;
+    store_close_request(node, handle.slot, false, true).await?;
     let (reply, receiver) = oneshot::channel();
     handle.send_input(Input::Shutdown(reply));
     let result = receiver.await;

@@ -19,7 +19,10 @@ use super::{
     ChannelPhase, ChannelSummary, ControlError, FeePolicy, NodeInfo, Request, decode_approval,
 };
 use crate::channel::ChannelHandle;
+use crate::data_log::append_record;
+use crate::invoices::create_invoice;
 use crate::node::{Node, get_offer_height};
+use crate::payment_store::Record;
 use crate::{opening, payments, reservations};
 use lnquorum_onchain::{Backend, OnChainError, WithdrawalError};
 
@@ -89,11 +92,7 @@ async fn execute_request(node: &Arc<Node>, request: Request) -> Result<Value, Co
             })
         }
         Request::CreateInvoice { amount_msat } => {
-            let preimage = node.client.generate_randomness();
-            let result = node.invoices.create_invoice(preimage, amount_msat).await;
-            encode_answer(result.map_err(|error| {
-                ControlError::Unavailable(format!("cannot store the invoice: {error}"))
-            })?)
+            encode_answer(create_invoice(node, amount_msat).await?)
         }
         Request::Pay(request) => encode_answer(payments::send_payment(node, request).await?),
         Request::Withdraw { approval } => {
@@ -148,13 +147,7 @@ async fn set_fee_policy(
     channel_id: Option<ChannelId>,
     policy: Option<FeePolicy>,
 ) -> Result<Value, ControlError> {
-    let result = node.fee_policies.set_policy(channel_id, policy).await;
-    result.map_err(|error| {
-        // A record whose sync has failed can still be on the disk.
-        ControlError::Pending(format!(
-            "cannot store the fee policy, but the restarted node may have it: {error}"
-        ))
-    })?;
+    append_record(node, Record::FeePolicy { channel_id, policy }).await?;
     encode_answer(node.fee_policies.build_schedule())
 }
 

@@ -4,6 +4,7 @@ mod allowance_table;
 mod channel;
 mod charge;
 mod charge_list;
+mod data_log;
 mod encoding;
 mod evicted_payments;
 mod htlc;
@@ -21,6 +22,7 @@ pub use allowance_table::*;
 pub use channel::*;
 pub use charge::*;
 pub use charge_list::ChargeList;
+pub use data_log::{DataLog, DataLogUpdate, MAX_DATA_LOG_BYTES};
 pub use evicted_payments::{EvictedPayments, PaymentFilter};
 pub use htlc::*;
 pub use merkle_set::*;
@@ -80,7 +82,12 @@ pub struct PaymentTable {
     pub records: PaymentRecords,
     /// The received payments that are to be settled.
     pub receipts: ReceiptTable,
+    /// The node's encrypted records, from the slot's first `UpdateDataLog` on.
+    pub data_log: Option<Arc<DataLog>>,
 }
+
+/// Precedes the data log, if there is one. The rest of the encoding follows it.
+const DATA_LOG_TAG: u32 = u32::from_le_bytes(*b"dlog");
 
 /// Precedes the receipts, if there are any. The rest of the encoding follows them.
 const RECEIPTS_TAG: u32 = u32::from_le_bytes(*b"rcpt");
@@ -98,6 +105,9 @@ const BACKED_TABLE_VERSION: u8 = 3;
 impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
+        if let Some(data_log) = &self.data_log {
+            (DATA_LOG_TAG, data_log).serialize(writer)?;
+        }
         if !self.receipts.is_empty() {
             (RECEIPTS_TAG, &self.receipts).serialize(writer)?;
         }
@@ -121,6 +131,11 @@ impl BorshSerialize for PaymentTable {
 impl BorshDeserialize for PaymentTable {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (expiry_floor_s, mut length) = <(u64, u32)>::deserialize_reader(reader)?;
+        let mut data_log = None;
+        if length == DATA_LOG_TAG {
+            data_log = Some(Arc::new(DataLog::deserialize_reader(reader)?));
+            length = u32::deserialize_reader(reader)?;
+        }
         let mut receipts = ReceiptTable::default();
         if length == RECEIPTS_TAG {
             (receipts, length) = BorshDeserialize::deserialize_reader(reader)?;
@@ -159,6 +174,7 @@ impl BorshDeserialize for PaymentTable {
             allowances: table.map(Arc::new),
             records,
             receipts,
+            data_log,
         })
     }
 }
@@ -193,6 +209,10 @@ impl Payment {
 impl SlotState {
     /// Returns the digest that a step's header names.
     pub fn compute_digest(&self) -> Digest {
+        if let Some((state, data_log)) = self.split_data_log() {
+            let digests = [state.compute_digest(), data_log.compute_digest()];
+            return hash_tagged("lnquorum/slot-state-with-data-log/v1", &digests);
+        }
         if let Some((state, records)) = self.split_payment_records() {
             let digests = [state.compute_digest(), records.compute_digest()];
             return hash_tagged("lnquorum/slot-state-with-payment-records/v1", &digests);
@@ -201,6 +221,13 @@ impl SlotState {
             Some(abridged) => hash_tagged("lnquorum/slot-state/v2", &abridged),
             None => hash_tagged("lnquorum/slot-state/v1", self),
         }
+    }
+
+    /// Returns the state without its data log, and that, if it has one.
+    pub(crate) fn split_data_log(&self) -> Option<(Self, Arc<DataLog>)> {
+        let (data_log, mut state) = (self.payments.data_log.clone()?, self.clone());
+        state.payments.data_log = None;
+        Some((state, data_log))
     }
 
     /// Returns the state without its payment records, and those, if it has any.
@@ -220,10 +247,16 @@ impl SlotState {
 }
 
 impl PaymentTable {
-    /// Returns the length of the encodings of the allowance table's entries and the payment records.
+    /// Returns the length of the encodings of the allowance table's entries, the payment records and the data log.
     pub fn count_entry_bytes(&self) -> usize {
         (self.allowances.as_deref()).map_or(0, AllowanceTable::count_entry_bytes)
             + self.records.count_entry_bytes()
+            + self.data_log.as_deref().map_or(0, DataLog::count_bytes)
+    }
+
+    /// Tells whether a lagging voter should get the missed steps, because the state can be far larger.
+    pub fn is_transferred_by_steps(&self) -> bool {
+        self.allowances.is_some() || self.data_log.is_some()
     }
 
     /// Returns the payment with `payment_hash`.

@@ -276,6 +276,13 @@ impl Draft<'_> {
                     .receipts
                     .apply_update(update, self.node_key)?
             }
+            Operation::UpdateDataLog(update) => {
+                let slot = self.state.slot;
+                Rule::KeySlot.require_equal("slot of the data log", slot, crate::PAYMENT_SLOT)?;
+                let data_log = (self.state.payments.data_log)
+                    .get_or_insert_with(|| Arc::new(crate::DataLog::new(update.key_id)));
+                Arc::make_mut(data_log).apply_update(update)?
+            }
             Operation::AttachChecks(_) => {}
             Operation::RequestBudget(request) => self.request_budget(request)?,
             Operation::AdmitBudgets(items) => self.admit_budgets(items)?,

@@ -13,9 +13,7 @@ use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
 use lnquorum_crypto::{IdentityKey, Point, VoterSet};
 use lnquorum_ledger::Follower;
 use lnquorum_node::control::{ControlError, Request};
-use lnquorum_node::{
-    Accounting, FeePolicies, Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore,
-};
+use lnquorum_node::{NodeHandle, NodeParts, NodeRecords, PaymentStore};
 use lnquorum_protocol::{Epoch, Slot};
 use lnquorum_setup::NodeLimits;
 use serde::de::DeserializeOwned;
@@ -171,10 +169,7 @@ impl Nodes {
             client,
             follower,
             limits: NodeLimits::default(),
-            invoices: Invoices::load(store.clone()).expect("the node wrote this store"),
-            fee_policies: FeePolicies::load(store.clone()).expect("the node wrote this store"),
-            accounting: Accounting::load(store.clone()).expect("the node wrote this store"),
-            payment_history: PaymentHistory::load(store).expect("the node wrote this store"),
+            records: NodeRecords::load(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),
         });
         if self.simulation.plan.is_workload {

@@ -4,6 +4,7 @@ pub mod accounting;
 mod amendment_race;
 mod backups;
 pub mod connections;
+pub mod data_log;
 mod failover;
 mod faults;
 mod fee_reserve;

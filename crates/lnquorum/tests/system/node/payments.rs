@@ -13,6 +13,7 @@ use lnquorum_setup::{Name, approve_locally};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Instruction, Resolution};
 
+use super::data_log::trim_log;
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 
 /// A payment to peer 1.
@@ -330,6 +331,7 @@ async fn host_that_missed_an_evicted_record_does_not_pay_its_hash_again() {
     let payment = TestPayment::new(&fixture, 10_000);
     (payment.send(&fixture, Resolution::Fulfill, "").await).unwrap();
     fixture.wait_until_idle(fixture.outgoing, 0).await;
+    trim_log(&fixture).await;
     certify_records(
         &mut fixture,
         &build_paid_records(0..MAX_PAYMENT_RECORD_COUNT as u64),
@@ -371,6 +373,7 @@ async fn part_with_an_unknown_outcome_needs_an_approval() {
     let payment = TestPayment::new(&fixture, 10_000);
     (payment.send(&fixture, Resolution::Fulfill, "").await).unwrap();
     fixture.wait_until_idle(fixture.outgoing, 0).await;
+    trim_log(&fixture).await;
     let client = take_over_node(&mut fixture).await;
     wait_until("the removal of the record", async || {
         let state = client.resume_slot(PAYMENT_SLOT).await.ok()?.state;

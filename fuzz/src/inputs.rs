@@ -4,6 +4,7 @@
 #![no_main]
 
 mod accounting_rows;
+mod blocks;
 mod coordinator_files;
 mod file_tree;
 mod gateway_calls;
@@ -53,6 +54,7 @@ const STEP_OUTPUTS: u8 = 11;
 /// The second byte is an index into [`STORED_FORMATS`].
 const STORED_FORMAT: u8 = 12;
 const GATEWAY_CALLS: u8 = 13;
+const BLOCK: u8 = 14;
 
 /// A loader, which returns `None` for input that is refused, and the builder of its seeds.
 type StoredFormat = (fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
@@ -118,6 +120,7 @@ fuzz_target!(init: { private_files::set_passphrase_variable(); write_seeds() }, 
     [STORED_FORMAT, index, bytes @ ..] => {
         STORED_FORMATS.get(usize::from(*index)).and_then(|(load, _)| load(bytes));
     }
+    [BLOCK, bytes @ ..] => blocks::verify_block(bytes),
     [GATEWAY_CALLS, bytes @ ..] => drop(gateway_calls::make_calls(bytes)),
     _ => {}
 });
@@ -286,6 +289,7 @@ fn write_seeds() {
         ]
         .concat(),
     ];
+    seeds.push([&[BLOCK][..], &blocks::build_seed()].concat());
     seeds.extend(
         (ledger_responses::build_seeds())
             .map(|seed| [&[LEDGER_RESPONSE], seed.as_bytes()].concat()),

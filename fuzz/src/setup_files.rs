@@ -102,12 +102,13 @@ fn record_stages() -> [FileTree; 3] {
             name: name.parse().unwrap(),
             address: Some(format!("{name}.example:9736")),
             listen: None,
-            ledger: RpcConfig::new("http://127.0.0.1:18443"),
+            ledger: Some(RpcConfig::new("http://127.0.0.1:18443")),
             passphrase: None,
         };
         initialize_participant(&root.join(name), exchange_directory, options).unwrap();
     }
     let options = RosterOptions {
+checkpoint: None,
         threshold: Threshold::new(2, 3).unwrap(),
         witness_count: 1,
         network: Network::Regtest,

@@ -233,6 +233,24 @@ impl ChannelContext {
         })
     }
 
+    /// Tells whether `transaction` is the commitment of `content`, with a valid signature of both parties.
+    pub fn is_signed_commitment(
+        &self,
+        content: &CommitmentContent,
+        transaction: &Transaction,
+    ) -> bool {
+        let witness = transaction
+            .input
+            .first()
+            .and_then(|input| input.witness.nth(0));
+        let signature = witness.and_then(|bytes| bytes.try_into().ok());
+        (signature.zip(self.build_commitment(content).ok())).is_some_and(|(bytes, commitment)| {
+            commitment.txid == transaction.compute_txid()
+                && lnquorum_crypto::SchnorrSignature(bytes)
+                    .verify(self.funding_output_key(), &commitment.funding_sighash)
+        })
+    }
+
     /// Lists the HTLCs of `content` that get an output.
     pub fn list_untrimmed_htlcs<'a>(&self, content: &'a CommitmentContent) -> Vec<&'a Htlc> {
         let dust_limit_sat = self.parameters().get_config(content.owner).dust_limit_sat;

@@ -27,6 +27,7 @@ mod error;
 mod history;
 mod hosts;
 mod htlc_refusal;
+mod ledger_relay;
 mod ledger_views;
 mod links;
 mod log;

@@ -4,6 +4,7 @@ use std::fmt;
 
 use bitcoin::OutPoint;
 use lnquorum_ledger::RpcClient;
+use lnquorum_protocol::chain_sync::{Consensus, LedgerRequest, LedgerResponse};
 use lnquorum_protocol::{
     Channel, CommitmentId, LocalCommitment, OWN_RECORD_SLOT_COUNT, OwnRecord, RecoveryPlan,
     Request, Response, Slot,
@@ -87,6 +88,29 @@ pub async fn has_unspent_output(
         .any(Option::is_some))
 }
 
+/// Tells whether the device's ledger has `local`. A light device can have a forged block, so the
+/// commitment must carry the signature that an approval would otherwise help to make.
+async fn is_on_ledger(
+    directory: &VoterDirectory,
+    channel: &Channel,
+    local: &LocalCommitment,
+) -> Result<bool, AdminError> {
+    if !directory.config.light {
+        return has_unspent_output(&RpcClient::new(&directory.config.ledger)?, channel, local)
+            .await;
+    }
+    let request = LedgerRequest::GetSpend(Consensus(channel.parameters().funding_outpoint));
+    let mut link = connect_own_daemon(directory).await?;
+    let Response::Ledger(LedgerResponse::Spend(spend)) =
+        link.send_request(Request::Ledger(request)).await?
+    else {
+        return Err(build_response_error("Spend"));
+    };
+    let spend = spend.and_then(|bytes| bitcoin::consensus::deserialize(&bytes).ok());
+    Ok(spend
+        .is_some_and(|spend| (channel.setup.context).is_signed_commitment(&local.content, &spend)))
+}
+
 impl PlanReview {
     /// Permanently binds the device to `unbound_versions`. It must succeed before the console signs
     /// the plan, or two approved plans could sign two versions with one nonce.
@@ -132,8 +156,7 @@ impl PlanReview {
         if let Some(local) = held
             .as_ref()
             .filter(|_| self.has_lost_state || id.number < revoked_count)
-            && !has_unspent_output(&RpcClient::new(&directory.config.ledger)?, channel, local)
-                .await?
+            && !is_on_ledger(directory, channel, local).await?
         {
             held = None;
         }

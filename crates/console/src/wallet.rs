@@ -9,6 +9,11 @@ use crate::AdminError;
 /// Returns a ledger view that has the confirmed outputs of both accounts. bitcoind scans its
 /// whole UTXO set for them, which has no timeout.
 pub async fn follow_wallet(cluster: &Cluster, ledger: &RpcConfig) -> Result<Follower, AdminError> {
+    if ledger.url.is_empty() {
+        let reason =
+            "a light voter has no bitcoind; run this command with the operator's directory";
+        return Err(AdminError::Refused(reason.into()));
+    }
     let rpc = RpcClient::new(ledger)?;
     rpc.get_tip().await?;
     let config = FollowerConfig::for_accounts(cluster, &Account::ALL);

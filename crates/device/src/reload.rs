@@ -151,7 +151,7 @@ mod tests {
             name: Name::Node,
             address: None,
             listen: None,
-            ledger: RpcConfig::new("http://127.0.0.1:0"),
+            ledger: Some(RpcConfig::new("http://127.0.0.1:0")),
             passphrase: None,
         };
         initialize_participant(&directory, &root.path().join("exchange"), options).unwrap();

@@ -6,18 +6,20 @@ use std::{
     time::Duration,
 };
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, TxOut};
-use lnquorum_protocol::Cluster;
+use bitcoin::{Amount, FeeRate, Network, OutPoint, Script, ScriptBuf, TxOut};
+use lnquorum_protocol::chain_sync::LedgerNeeds;
 use lnquorum_protocol::spend::{Account, WalletInput};
+use lnquorum_protocol::{Channel, Checkpoint, Cluster};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup, RpcClient, SearchStage, SyncError,
-    SyncProgress, fees,
+    SyncProgress, adoption, fees,
     index::is_mature,
+    light::{Chain, LightSource},
     lookup, progress, rescan, snapshot,
-    state::{Search, Shared, State},
+    state::{Shared, State},
     synchronizer, wallet_scan,
 };
 
@@ -72,10 +74,39 @@ impl Default for FollowerConfig {
     }
 }
 
+/// Settings of a light voter's [`Follower`].
+#[derive(Clone, Copy, Debug)]
+pub struct LightConfig {
+    /// The header from which the chain is verified.
+    pub checkpoint: Checkpoint,
+    /// Mainnet or regtest.
+    pub network: Network,
+    /// Fresh randomness, under which other voters sign their heights.
+    pub challenge: [u8; 32],
+    /// How many of them must be at no greater height before the view is fresh.
+    pub reporter_count: usize,
+    /// Whether the follower uses no thread or clock but Tokio's.
+    pub is_deterministic: bool,
+}
+
+impl LightConfig {
+    /// Returns the settings for a voter of `cluster`, if its manifest has a checkpoint.
+    pub fn for_cluster(cluster: &Cluster, challenge: [u8; 32]) -> Option<Self> {
+        let roster = &cluster.manifest().roster;
+        Some(Self {
+            checkpoint: roster.checkpoint?,
+            network: roster.get_network()?,
+            challenge,
+            reporter_count: cluster.quorums().close - 1,
+            is_deterministic: false,
+        })
+    }
+}
+
 /// A view of the best chain. Clones share one index; the last clone's drop stops the updates.
 #[derive(Clone, Debug)]
 pub struct Follower {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     _task: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -83,8 +114,43 @@ impl Follower {
     /// Starts following on the current Tokio runtime, after reading the stored index if there is
     /// one. The view is stale until the first synchronization; failed calls are retried without limit.
     pub fn start(rpc: RpcClient, config: FollowerConfig) -> Self {
-        let shared = Arc::new(Shared::new(rpc, config));
+        let shared = Shared::new(rpc, config);
         snapshot::load_snapshot(&shared);
+        Self::start_tasks(shared)
+    }
+
+    /// Like [`Self::start`], for a light voter. Blocks arrive through [`Self::serve_request`].
+    pub fn start_light(light: LightConfig, config: FollowerConfig) -> Self {
+        let mut shared = Shared::new(RpcClient::without_server(light.is_deterministic), config);
+        snapshot::load_snapshot(&shared);
+        let (checkpoint, state) = (&light.checkpoint, shared.state.get_mut());
+        let stored_hashes = state.hashes.iter().copied().collect();
+        let chain = Chain::new(checkpoint, light.network, state.height, stored_hashes);
+        state.first_height = checkpoint.height + 1;
+        if state.wallet_scan_height.is_none() || state.height < checkpoint.height {
+            synchronizer::reset_to_checkpoint(state, chain.checkpoint);
+        }
+        shared.light = Some(LightSource::new(
+            chain,
+            light.challenge,
+            light.reporter_count,
+        ));
+        Self::start_tasks(shared)
+    }
+
+    /// Makes a light voter's view stale until other voters have signed their heights under the
+    /// fresh `challenge`. Call it after a suspend, when the view may be of any age.
+    pub fn repeat_height_check(&self, challenge: [u8; 32]) {
+        if let Some(light) = &self.shared.light {
+            let mut state = self.shared.state.write();
+            let mut check = light.height_check.lock();
+            check.heights.clear();
+            (check.challenge, state.synced_at) = (Some(challenge), None);
+        }
+    }
+
+    fn start_tasks(shared: Shared) -> Self {
+        let shared = Arc::new(shared);
         let task = tokio::spawn({
             let shared = shared.clone();
             async move {
@@ -110,15 +176,40 @@ impl Follower {
         &self.shared.rpc
     }
 
-    /// Watches a funding outpoint, which may be unconfirmed, confirmed or spent long ago. Its
-    /// history appears in the view after a background look-up. Repeating the call has no effect.
+    /// Watches an outpoint. Its search may read every block, until [`Self::watch_funding`] bounds it.
     pub fn watch_outpoint(&self, outpoint: OutPoint) {
         if self.shared.state.read().index.is_root(&outpoint) {
             return;
         }
         let mut state = self.shared.state.write();
         if state.index.insert_root(outpoint) {
-            state.searches.insert(outpoint, Search::default());
+            state.searches.entry(outpoint).or_default();
+            self.shared.lookup_wakeup.notify_one();
+        }
+    }
+
+    /// Watches the funding outpoint of `channel`.
+    pub fn watch_channel(&self, channel: &Channel) {
+        let outpoint = channel.parameters().funding_outpoint;
+        self.watch_funding(outpoint, channel.setup.get_min_funding_height());
+    }
+
+    /// Watches a funding outpoint, which may be unconfirmed, confirmed or spent long ago. Its history
+    /// appears in the view after a background search, which needs no block below `min_height`.
+    /// Of several calls for one outpoint, the lowest `min_height` applies.
+    pub fn watch_funding(&self, outpoint: OutPoint, min_height: u32) {
+        let mut state = self.shared.state.write();
+        let is_new = state.index.insert_root(outpoint);
+        let is_searched = is_new || state.searches.contains_key(&outpoint);
+        // An unbounded search that has ended covers every block.
+        let bound = (state.min_funding_heights.entry(outpoint)).or_insert(if is_searched {
+            min_height
+        } else {
+            0
+        });
+        let is_lowered = std::mem::replace(bound, min_height.min(*bound)) > min_height;
+        if is_new || (is_lowered && !state.index.has_history(&outpoint)) {
+            state.searches.entry(outpoint).or_default();
             self.shared.lookup_wakeup.notify_one();
         }
     }
@@ -128,6 +219,7 @@ impl Follower {
         let mut state = self.shared.state.write();
         state.index.remove_root(outpoint);
         state.searches.remove(outpoint);
+        state.min_funding_heights.remove(outpoint);
         self.shared.announce_progress();
     }
 
@@ -270,6 +362,17 @@ impl LedgerView for Follower {
         self.shared.state.read().fee_estimate.get_feerate()
     }
 
+    fn get_needs(&self) -> LedgerNeeds {
+        let (shared, light) = (&self.shared, self.shared.light.as_ref());
+        let needs_entries = adoption::needs_entries(shared, &shared.state.read());
+        LedgerNeeds {
+            is_light: light.is_some(),
+            needs_blocks: light.is_some_and(|light| light.needs_blocks(shared.rpc.get_time())),
+            needs_entries,
+            challenge: light.and_then(|light| light.height_check.lock().challenge),
+        }
+    }
+
     fn is_known_spent(&self, outpoint: &OutPoint) -> bool {
         // In this order, so that a search that ends between the two reads hides nothing.
         matches!(
@@ -325,6 +428,10 @@ impl LedgerView for Follower {
                 depth: state.get_depth(height),
             }),
             None if state.searches.contains_key(outpoint) => Lookup::Unknown,
+            // A search that skipped the earlier blocks excludes no spend of an older output.
+            None if entry.output.is_none() && state.get_min_funding_height(outpoint) > 0 => {
+                Lookup::Unknown
+            }
             None => Lookup::Absent,
         }
     }

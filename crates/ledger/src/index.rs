@@ -10,7 +10,7 @@ use bitcoin::{
 };
 
 /// Level 0 is a funding outpoint, 1 a commitment's output, 2 a second-level transaction's output.
-const MAX_LEVEL: u8 = 2;
+pub(crate) const MAX_LEVEL: u8 = 2;
 
 /// A block's transactions with their ids, computed outside the index's lock.
 pub(crate) type BlockTransactions = Vec<(Txid, Arc<Transaction>)>;
@@ -140,7 +140,8 @@ impl Index {
             .retain(|outpoint, entry| entry.level == 0 || reachable.contains(&outpoint.txid));
     }
 
-    /// Records the outputs and spends of the block at `height`.
+    /// Records the outputs and spends of the block at `height`. A forged block can repeat a spend or a
+    /// transaction. That replaces no earlier fact, which the block's removal would then erase.
     pub fn connect_block(
         &mut self,
         block: &BlockTransactions,
@@ -151,14 +152,14 @@ impl Index {
             let mut child_level = MAX_LEVEL + 1;
             for input in &transaction.input {
                 if let Some(entry) = self.entries.get_mut(&input.previous_output) {
-                    entry.spend = Some((transaction.clone(), height));
+                    (entry.spend).get_or_insert_with(|| (transaction.clone(), height));
                     child_level = child_level.min(entry.level + 1);
                     if entry.level == 0 {
                         self.spent_roots.insert(input.previous_output);
                     }
                 }
                 if let Some(entry) = self.wallet.get_mut(&input.previous_output) {
-                    entry.spend_height = Some(height);
+                    entry.spend_height.get_or_insert(height);
                 }
             }
             for (vout, output) in (0..).zip(&transaction.output) {
@@ -170,7 +171,9 @@ impl Index {
                     };
                     self.entries.entry(outpoint).or_insert(entry);
                 }
-                if let Some(entry) = self.entries.get_mut(&outpoint) {
+                if let Some(entry) = self.entries.get_mut(&outpoint)
+                    && entry.output.is_none()
+                {
                     entry.output = Some((output.clone(), height));
                     entry.is_coinbase = transaction.is_coinbase();
                 }
@@ -184,7 +187,7 @@ impl Index {
                         spend_height: None,
                         is_coinbase: transaction.is_coinbase(),
                     };
-                    self.wallet.insert(outpoint, entry);
+                    self.wallet.entry(outpoint).or_insert(entry);
                 }
             }
         }
@@ -196,7 +199,9 @@ impl Index {
         self.balances_sat.clear();
         for entry in (self.wallet.values()).filter(|entry| entry.is_spendable(tip_height)) {
             let balance_sat = self.balances_sat.entry(entry.script_index).or_default();
-            *balance_sat = balance_sat.saturating_add(entry.value.to_sat());
+            // A forged block can create any amount, and callers add balances.
+            *balance_sat =
+                (balance_sat.saturating_add(entry.value.to_sat())).min(Amount::MAX_MONEY.to_sat());
         }
     }
 

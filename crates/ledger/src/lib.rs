@@ -2,16 +2,21 @@
 //!
 //! [`RpcClient`] makes the calls. [`Follower`] tracks the best chain through reorganizations and
 //! implements [`LedgerView`] for the outpoints that it is told to watch. A failed call delays only
-//! the part of the view that depends on it.
+//! the part of the view that depends on it. A light voter's follower has no bitcoind, and verifies
+//! the blocks that watchtowers deliver.
 
 mod account_outputs;
+mod adoption;
+mod block_source;
 mod broadcast;
+mod entries;
 mod error;
 mod fees;
 mod final_view;
 mod follower;
 mod http;
 mod index;
+mod light;
 mod lookup;
 mod mempool_index;
 mod methods;
@@ -19,6 +24,7 @@ mod progress;
 mod replay;
 mod rescan;
 mod rpc;
+mod service;
 mod snapshot;
 mod spend_search;
 mod state;
@@ -29,8 +35,9 @@ pub use account_outputs::AccountOutput;
 pub use error::SyncError;
 pub use fees::FeeEstimate;
 pub use final_view::FinalView;
-pub use follower::{Follower, FollowerConfig};
+pub use follower::{Follower, FollowerConfig, LightConfig};
 pub use http::RpcConfig;
+pub use light::{BodyError, HeaderError, HeaderTree, verify_body};
 pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 pub use methods::{ChainTip, MempoolEntry, MempoolFees, UnspentOutput};
 pub use progress::SyncProgress;

@@ -36,6 +36,10 @@ pub(crate) async fn run(shared: &Shared) {
         if outpoints.is_empty() {
             continue;
         }
+        if shared.light.is_some() {
+            queue_replays(shared);
+            continue;
+        }
         let error = look_up_outpoints(shared, &outpoints).await.err();
         if is_retry || error.is_some() {
             let last_error = &mut shared.state.write().lookup_error;
@@ -43,6 +47,22 @@ pub(crate) async fn run(shared: &Shared) {
         }
         shared.announce_progress();
     }
+}
+
+/// A light voter has no UTXO set, so only blocks end its searches.
+fn queue_replays(shared: &Shared) {
+    let mut state = shared.state.write();
+    for search in state.searches.values_mut() {
+        search.stage = SearchStage::Absent;
+    }
+    let mut outpoints = Vec::from_iter(state.searches.keys().copied());
+    // The index has yet to apply every block that can have these.
+    outpoints.retain(|outpoint| state.get_search_start(outpoint) > state.height);
+    for outpoint in &outpoints {
+        state.searches.remove(outpoint);
+    }
+    shared.rescans.queue_searches(&mut state);
+    shared.announce_progress();
 }
 
 /// Records every answer, and returns one of the errors.
@@ -79,11 +99,15 @@ async fn look_up_outpoints(shared: &Shared, outpoints: &[OutPoint]) -> Result<()
             search.stage = stage;
             match heights[&outpoint.txid].clone() {
                 // The index has had the outpoint since before the call, so it sees a confirmation.
-                Ok(None) => drop(state.searches.remove(&outpoint)),
+                Ok(None) => {
+                    state.searches.remove(&outpoint);
+                    state.min_funding_heights.insert(outpoint, 0);
+                }
                 Ok(Some(creation_height)) if stage == SearchStage::Absent => {
                     search.stage = SearchStage::Spent { creation_height }
                 }
                 Ok(Some(_)) => {}
+                Err(error) if error.is_missing_index() => {}
                 Err(error) => result = Err(error),
             }
         }

@@ -24,6 +24,16 @@ const UNCONFIRMED_MESSAGES: [&str; 2] = [
     "The genesis block coinbase is not considered an ordinary transaction",
 ];
 
+/// How `getrawtransaction` starts its error if the server has no `txindex`.
+const NO_INDEX_MESSAGE: &str = "No such mempool transaction. Use -txindex";
+
+impl RpcError {
+    /// Tells whether a transaction is not in the mempool of a server without `txindex`.
+    pub fn is_missing_index(&self) -> bool {
+        matches!(self, Self::Rejected { message, .. } if message.starts_with(NO_INDEX_MESSAGE))
+    }
+}
+
 /// The server's best block.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ChainTip {

@@ -71,7 +71,8 @@ pub(crate) async fn fetch_blocks(
     first_height: u32,
     is_retry: bool,
 ) -> Vec<Result<FetchedBlock, SyncError>> {
-    let last_height = match is_retry {
+    // A light voter reads ahead in its cache, and decodes one block at a time.
+    let last_height = match is_retry || shared.light.is_some() {
         true => first_height,
         false => shared.state.read().height.max(first_height),
     };
@@ -87,8 +88,8 @@ async fn fetch_block(shared: &Shared, height: u32) -> Result<FetchedBlock, SyncE
             prune_height,
         });
     }
-    let hash = shared.rpc.get_block_hash(height).await?;
-    let block = shared.rpc.get_block(hash).await?;
+    let hash = shared.get_block_hash(height).await?;
+    let block = shared.get_block(hash).await?;
     Ok(FetchedBlock {
         hash,
         parent_hash: block.header.prev_blockhash,

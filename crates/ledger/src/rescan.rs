@@ -66,6 +66,12 @@ impl Rescans {
         self.queue_targets(0, targets.collect());
     }
 
+    /// Queues a `job` that starts near the tip.
+    pub fn queue_job(&self, job: Job) {
+        self.windows[0].lock().jobs.push_back(job);
+        self.wakeups[0].notify_one();
+    }
+
     pub fn summarize(&self, state: &State) -> RescanSummary {
         let mut summary = RescanSummary::default();
         for (window_index, window) in self.windows.iter().enumerate() {
@@ -183,7 +189,9 @@ impl Worker<'_> {
         let mut state = self.shared.state.write();
         let mut window = self.get_window().lock();
         let Job {
-            targets, replay, ..
+            targets,
+            first_height,
+            replay,
         } = &mut window.jobs[0];
         // A look-up or a new block may have ended a search, or bounded it.
         targets.retain(|outpoint| {
@@ -194,11 +202,11 @@ impl Worker<'_> {
         });
         let min_height = (targets
             .iter()
-            .map(|outpoint| state.searches[outpoint].get_min_height()))
+            .map(|outpoint| state.get_search_start(outpoint)))
         .min();
         if let Some(min_height) = min_height.map(|height| height.min(state.height)) {
             if min_height > replay.next_height {
-                *replay = Replay::new(min_height, targets);
+                (*first_height, *replay) = (min_height, Replay::new(min_height, targets));
             }
             if !replay.is_at_tip(&state)? {
                 return Ok(Some(replay.next_height));
@@ -221,7 +229,7 @@ impl Worker<'_> {
         let mut remaining = Vec::new();
         for outpoint in job.targets {
             match state.searches.get(&outpoint) {
-                Some(search) if search.get_min_height() < job.first_height => {
+                Some(_) if state.get_search_start(&outpoint) < job.first_height => {
                     remaining.push(outpoint)
                 }
                 _ => drop(state.searches.remove(&outpoint)),
@@ -247,9 +255,7 @@ impl Worker<'_> {
                 || (matches!(error, SyncError::Pruned { .. })
                     && self.window_index + 1 < WINDOW_COUNT);
             let is_independent = |outpoint: &mut OutPoint| {
-                is_restarted
-                    || (state.searches.get(outpoint))
-                        .is_some_and(|search| search.get_min_height() > failed_height)
+                is_restarted || state.get_search_start(outpoint) > failed_height
             };
             window
                 .queue

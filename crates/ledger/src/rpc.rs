@@ -152,6 +152,14 @@ impl RpcClient {
         Self::build(transport, Some(Instant::now()))
     }
 
+    /// Creates a client whose calls all fail.
+    pub(crate) fn without_server(is_deterministic: bool) -> Self {
+        Self::build(
+            Arc::new(crate::light::NoServer),
+            is_deterministic.then(Instant::now),
+        )
+    }
+
     fn build(transport: Arc<dyn RpcTransport>, virtual_epoch: Option<Instant>) -> Self {
         Self {
             transport,

@@ -3,11 +3,9 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use bitcoin::{
-    Amount, BlockHash, Transaction,
-    consensus::{Decodable, Encodable, deserialize, serialize},
-};
+use bitcoin::{Amount, BlockHash, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_protocol::chain_sync::Consensus;
 use lnquorum_storage::{read_snapshot, write_snapshot};
 use tokio::time::Instant;
 
@@ -25,9 +23,6 @@ const MIN_STORE_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval is at least this many times the duration of a write.
 const STORE_INTERVAL_FACTOR: u32 = 50;
 
-/// A value in Bitcoin's consensus encoding.
-struct Consensus<T>(T);
-
 type StoredOutPoint = Consensus<bitcoin::OutPoint>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,6 +36,9 @@ struct Snapshot {
     searches: Vec<(StoredOutPoint, Option<u32>)>,
     /// The jobs of each window.
     jobs: Vec<Vec<StoredJob>>,
+    /// The indexes of formats 1 to 5 end before this.
+    #[borsh(deserialize_with = "read_appended_heights")]
+    min_funding_heights: Vec<(StoredOutPoint, u32)>,
 }
 
 /// The settings that the contents depend on.
@@ -140,6 +138,10 @@ pub(crate) async fn store_snapshot(shared: &Shared) -> io::Result<()> {
             hashes: state.hashes.into_iter().map(Consensus).collect(),
             wallet_scan_height: state.wallet_scan_height,
             index: state.index.into(),
+            min_funding_heights: Vec::from_iter(
+                (state.min_funding_heights.into_iter())
+                    .map(|(outpoint, height)| (Consensus(outpoint), height)),
+            ),
             searches: state.searches.into_iter().map(encode_search).collect(),
             jobs: (jobs.map(|jobs| jobs.into_iter().map(StoredJob::from).collect())).into(),
         };
@@ -168,6 +170,9 @@ pub(crate) fn load_snapshot(shared: &Shared) {
     // An added script needs a scan. The rest is kept, because a pruned ledger cannot supply it again.
     state.wallet_scan_height = (snapshot.wallet_scan_height).filter(|_| snapshot.scope == scope);
     state.index = snapshot.index.into();
+    (state.min_funding_heights).extend(
+        (snapshot.min_funding_heights.into_iter()).map(|(outpoint, height)| (outpoint.0, height)),
+    );
     state.index.update_balances(snapshot.height);
     // Format 3 could end a search before the index had all descendants of its outpoint.
     for outpoint in state.index.spent_roots.clone() {
@@ -330,16 +335,11 @@ impl From<StoredIndex> for Index {
     }
 }
 
-impl<T: Encodable> BorshSerialize for Consensus<T> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&serialize(&self.0), writer)
-    }
-}
-
-impl<T: Decodable> BorshDeserialize for Consensus<T> {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = Vec::<u8>::deserialize_reader(reader)?;
-        deserialize(&bytes).map(Self).map_err(io::Error::other)
+fn read_appended_heights(reader: &mut impl io::Read) -> io::Result<Vec<(StoredOutPoint, u32)>> {
+    let mut bytes = Vec::new();
+    match reader.read_to_end(&mut bytes)? {
+        0 => Ok(Vec::new()),
+        _ => borsh::from_slice(&bytes),
     }
 }
 
@@ -380,6 +380,7 @@ mod tests {
             index,
             searches: Vec::new(),
             jobs: Vec::new(),
+            min_funding_heights: Vec::new(),
         }
     }
 

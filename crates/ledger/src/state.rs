@@ -2,14 +2,18 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::atomic::AtomicUsize,
     time::Duration,
 };
 
-use bitcoin::{BlockHash, OutPoint};
-use parking_lot::RwLock;
+use bitcoin::{Block, BlockHash, OutPoint};
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
-use crate::{FeeEstimate, FollowerConfig, RpcClient, SyncError, index::Index, rescan::Rescans};
+use crate::{
+    FeeEstimate, FollowerConfig, RpcClient, RpcError, SyncError, adoption::Adoption, index::Index,
+    light::LightSource, rescan::Rescans,
+};
 
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -17,6 +21,11 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(crate) struct Shared {
     pub rpc: RpcClient,
+    /// Replaces the server of `rpc` as the source of blocks.
+    pub light: Option<LightSource>,
+    pub adoption: Mutex<Option<Adoption>>,
+    /// How often a block was selected for an adoption.
+    pub query_count: AtomicUsize,
     pub config: FollowerConfig,
     pub state: RwLock<State>,
     pub rescans: Rescans,
@@ -45,6 +54,10 @@ pub(crate) struct State {
     pub wallet_scan_height: Option<u32>,
     /// The watched outpoints whose history the index may lack.
     pub searches: BTreeMap<OutPoint, Search>,
+    /// The first block that can fund each watched outpoint. A missing one counts as 0.
+    pub min_funding_heights: BTreeMap<OutPoint, u32>,
+    /// The block after a light voter's checkpoint, or else 0.
+    pub first_height: u32,
     /// The server's last estimate for the next block.
     pub fee_estimate: FeeEstimate,
     /// The server's lowest block.
@@ -86,16 +99,6 @@ pub enum SearchStage {
     },
 }
 
-impl Search {
-    /// Returns the lowest block that can create or spend the outpoint.
-    pub fn get_min_height(&self) -> u32 {
-        match self.stage {
-            SearchStage::Spent { creation_height } => creation_height,
-            _ => 0,
-        }
-    }
-}
-
 impl State {
     pub fn get_depth(&self, block_height: u32) -> u32 {
         (self.height + 1).saturating_sub(block_height)
@@ -103,6 +106,29 @@ impl State {
 
     pub fn get_tip_hash(&self) -> Option<BlockHash> {
         self.hashes.back().copied()
+    }
+
+    /// Returns the applied block at `height`, if it is among the most recent.
+    pub fn get_block_hash(&self, height: u32) -> Option<BlockHash> {
+        let age = self.height.checked_sub(height)?;
+        self.hashes.iter().rev().nth(age as usize).copied()
+    }
+
+    pub fn get_min_funding_height(&self, outpoint: &OutPoint) -> u32 {
+        self.min_funding_heights
+            .get(outpoint)
+            .map_or(0, |height| *height)
+    }
+
+    /// Returns the lowest block that the search for `outpoint` must read.
+    pub fn get_search_start(&self, outpoint: &OutPoint) -> u32 {
+        match self.searches.get(outpoint).map(|search| search.stage) {
+            Some(SearchStage::Spent { creation_height }) => creation_height,
+            Some(SearchStage::Absent) => {
+                self.get_min_funding_height(outpoint).max(self.first_height)
+            }
+            _ => self.first_height,
+        }
     }
 
     /// Ends the searches for the outpoints whose creation or spend the index has.
@@ -116,6 +142,9 @@ impl Shared {
     pub fn new(rpc: RpcClient, config: FollowerConfig) -> Self {
         Self {
             rpc,
+            light: None,
+            adoption: Mutex::default(),
+            query_count: AtomicUsize::default(),
             config,
             state: RwLock::default(),
             rescans: Rescans::default(),
@@ -124,6 +153,24 @@ impl Shared {
             changes: watch::Sender::new(()),
             progress: watch::Sender::new(()),
             snapshot_lock: Default::default(),
+        }
+    }
+
+    /// Returns the hash of the source's block at `height`.
+    pub async fn get_block_hash(&self, height: u32) -> Result<BlockHash, RpcError> {
+        let Some(light) = &self.light else {
+            return self.rpc.get_block_hash(height).await;
+        };
+        (light.chain.lock().get_block_hash(height)).ok_or_else(|| {
+            RpcError::Unreachable(format!("the verified chain has no block {height}"))
+        })
+    }
+
+    /// Returns the source's block `hash`.
+    pub async fn get_block(&self, hash: BlockHash) -> Result<Block, RpcError> {
+        match &self.light {
+            Some(light) => light.get_block(hash, &self.rpc).await,
+            None => self.rpc.get_block(hash).await,
         }
     }
 

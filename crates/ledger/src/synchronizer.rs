@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bitcoin::{Block, BlockHash, Network, constants::ChainHash, hashes::Hash};
+use lnquorum_protocol::chain_sync::BlockId;
 use tokio::time::Instant;
 
 use crate::{
-    ChainTip, SyncError,
+    ChainTip, RpcError, SyncError, adoption,
     index::compute_txids,
-    state::{MIN_RETRY_DELAY, Search, Shared, record_error},
+    state::{MIN_RETRY_DELAY, Search, Shared, State, record_error},
 };
 
 /// Also the delay until a reorganization that does not lengthen the chain is detected.
@@ -22,6 +23,8 @@ const MAX_RETAINED_HASH_COUNT: usize = 288;
 const SPEND_RETENTION_BLOCK_COUNT: u32 = 16_384;
 /// An index that is further behind is rebuilt, because the view is stale while it catches up.
 const MAX_CATCH_UP_BLOCK_COUNT: u32 = 4096;
+/// The most blocks that a light voter applies before it looks for entries to adopt.
+const MAX_LIGHT_BATCH_BLOCK_COUNT: u32 = 16;
 /// The `CLIENT_VERSION` of Bitcoin Core 29.0, the first release with ephemeral dust.
 const MIN_VERSION: u32 = 290_000;
 /// The challenge of the default signet, from Bitcoin Core's `kernel/chainparams.cpp`.
@@ -33,9 +36,20 @@ pub(crate) async fn run(shared: &Shared) {
     tokio::join!(poll_for_blocks(shared), synchronize_repeatedly(shared));
 }
 
+/// Restarts a light voter's index at its `checkpoint`, which precedes every output of the cluster.
+pub(crate) fn reset_to_checkpoint(state: &mut State, checkpoint: BlockId) {
+    for outpoint in std::mem::take(&mut state.index).list_roots() {
+        state.index.insert_root(outpoint);
+    }
+    state.searches.clear();
+    (state.height, state.hashes) = (checkpoint.height, [checkpoint.hash.0].into());
+    (state.wallet_scan_height, state.synced_at) = (Some(checkpoint.height), None);
+}
+
 async fn poll_for_blocks(shared: &Shared) {
     let mut next_height = 0;
-    loop {
+    // Each delivery wakes the synchronizer of a light voter.
+    while shared.light.is_none() {
         match shared
             .rpc
             .wait_for_height(next_height, LONG_POLL_TIMEOUT)
@@ -101,6 +115,8 @@ impl Synchronizer<'_> {
         {
             return Err(SyncError::UnsupportedVersion(version));
         }
+        // Read first, so that the tip below is at least the one that a watchtower named then.
+        let matched_at = (shared.light.as_ref()).map(|light| light.chain.lock().matched_at);
         let tip = self.advance_to_tip().await?;
         let mut state = shared.state.write();
         state.tip_time_s = tip.time_s;
@@ -109,7 +125,13 @@ impl Synchronizer<'_> {
             let final_height = state.height.saturating_sub(SPEND_RETENTION_BLOCK_COUNT);
             state.index.prune_wallet(final_height);
         }
-        if shared.is_wallet_known(&state)
+        if let Some(light) = &shared.light {
+            let was_fresh = shared.is_fresh(&state);
+            let is_checked = light.height_check.lock().pass_at(state.height);
+            state.synced_at = matched_at.flatten().filter(|_| is_checked);
+            state.fee_estimate.estimate = light.chain.lock().estimate_feerate();
+            self.has_changes |= !was_fresh && shared.is_fresh(&state);
+        } else if shared.is_wallet_known(&state)
             || state.wallet_error.is_some()
             || Instant::now() >= self.grace_deadline
         {
@@ -128,29 +150,34 @@ impl Synchronizer<'_> {
     }
 
     async fn advance_to_tip(&mut self) -> Result<ChainTip, SyncError> {
-        let rpc = &self.shared.rpc;
+        let shared = self.shared;
         loop {
-            let tip = rpc.get_tip().await?;
-            self.check_network(&tip).await?;
-            if tip.is_initial_download {
-                return Err(SyncError::InitialDownload);
-            }
-            self.shared.state.write().prune_height = tip.prune_height;
+            self.has_changes |= adoption::apply_entries(shared);
+            let tip = self.read_tip().await?;
+            shared.state.write().prune_height = tip.prune_height;
             if self.get_tip_hash() == Some(tip.hash) {
                 return Ok(tip);
             }
             self.disconnect_stale_blocks(tip.height).await?;
             let height = self.get_height();
-            let is_stale = !self.shared.is_fresh(&self.shared.state.read());
-            if self.get_tip_hash().is_none()
+            let is_stale = !shared.is_fresh(&shared.state.read());
+            let mut last_height = tip.height;
+            if let Some(light) = &shared.light {
+                // An index from an own bitcoind can have had a later wallet scan.
+                if self.get_tip_hash().is_none() || !shared.is_wallet_known(&shared.state.read()) {
+                    let checkpoint = light.chain.lock().checkpoint;
+                    reset_to_checkpoint(&mut shared.state.write(), checkpoint);
+                }
+                last_height = last_height.min(self.get_height() + MAX_LIGHT_BATCH_BLOCK_COUNT);
+            } else if self.get_tip_hash().is_none()
                 || height + 1 < tip.prune_height
                 || (is_stale && tip.height.saturating_sub(height) > MAX_CATCH_UP_BLOCK_COUNT)
             {
                 self.rebuild_index(&tip);
             }
-            for height in self.get_height() + 1..=tip.height {
-                let hash = rpc.get_block_hash(height).await?;
-                let block = rpc.get_block(hash).await?;
+            for height in self.get_height() + 1..=last_height {
+                let hash = shared.get_block_hash(height).await?;
+                let block = shared.get_block(hash).await?;
                 if self.get_tip_hash() != Some(block.header.prev_blockhash) {
                     break;
                 }
@@ -159,6 +186,19 @@ impl Synchronizer<'_> {
             if self.get_tip_hash() == Some(tip.hash) {
                 return Ok(tip);
             }
+        }
+    }
+
+    async fn read_tip(&self) -> Result<ChainTip, SyncError> {
+        if let Some(light) = &self.shared.light {
+            let reason = "no watchtower has delivered the headers up to the stored index";
+            return Ok((light.chain.lock().get_tip()).ok_or(RpcError::Unreachable(reason.into()))?);
+        }
+        let tip = self.shared.rpc.get_tip().await?;
+        self.check_network(&tip).await?;
+        match tip.is_initial_download {
+            true => Err(SyncError::InitialDownload),
+            false => Ok(tip),
         }
     }
 
@@ -206,9 +246,10 @@ impl Synchronizer<'_> {
     /// retained block is.
     async fn disconnect_stale_blocks(&mut self, server_height: u32) -> Result<(), SyncError> {
         let (tip_height, hashes) = (self.get_height(), self.shared.state.read().hashes.clone());
-        let mut stale_count = 0;
+        let (first_height, mut stale_count) = (self.shared.state.read().first_height, 0);
         for (hash, height) in hashes.iter().rev().zip((0..=tip_height).rev()) {
-            if height <= server_height && self.shared.rpc.get_block_hash(height).await? == *hash {
+            let is_covered = height <= server_height && height + 1 >= first_height;
+            if is_covered && self.shared.get_block_hash(height).await? == *hash {
                 break;
             }
             stale_count += 1;

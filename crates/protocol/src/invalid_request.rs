@@ -103,4 +103,7 @@ pub enum InvalidRequest {
     /// The text of the error from [`crate::Cluster::new`].
     #[error("{0}")]
     Manifest(String),
+    /// Why a ledger view refuses a header, a block or an index entry.
+    #[error("{0}")]
+    LedgerData(String),
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bitcoin::{FeeRate, OutPoint, Script, Transaction, TxOut};
 
 use crate::Missing;
+use crate::chain_sync::LedgerNeeds;
 use crate::spend::WalletInput;
 
 /// Stands in for a missing estimate. The mempool's minimum says nothing about what is mined.
@@ -115,6 +116,11 @@ pub trait LedgerView: Send + Sync {
     /// False is no evidence that it is unspent: only [`Self::get_unspent_output`] gives that.
     fn is_known_spent(&self, outpoint: &OutPoint) -> bool {
         self.get_spend(outpoint).is_found()
+    }
+
+    /// Returns what the view needs from a watchtower.
+    fn get_needs(&self) -> LedgerNeeds {
+        LedgerNeeds::default()
     }
 
     /// Returns the estimated feerate for the next block, if the ledger has an estimate.

@@ -7,7 +7,7 @@ use bitcoin::constants::ChainHash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, SharedKey, Threshold, hash_tagged};
 
-use crate::{Lineage, Settings};
+use crate::{Checkpoint, Lineage, Settings};
 
 /// The voters of a cluster.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,9 @@ pub struct Roster {
     /// The group keys depend on it through the roster's fingerprint, and so does the cluster id.
     #[borsh(skip)]
     pub forbids_merged_steps: bool,
+    /// Present if voters may be light. The cluster id depends on it as on `forbids_merged_steps`.
+    #[borsh(skip)]
+    pub checkpoint: Option<Checkpoint>,
 }
 
 impl Roster {

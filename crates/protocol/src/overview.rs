@@ -14,6 +14,8 @@ pub struct ChannelTotals {
     pub pending_htlc_count: u64,
     /// The lowest expiry height among them.
     pub nearest_htlc_expiry: Option<u32>,
+    /// Our balance in them, with the HTLCs that we offered.
+    pub balance_sat: u64,
 }
 
 /// What one voter reports to an operator, beyond its status.
@@ -31,6 +33,8 @@ pub struct Overview {
     pub has_active_node: bool,
     /// A bit for each reason for which a gateway refuses forwards, which `status` cannot ask directly.
     pub refusal_mask: u64,
+    /// The confirmed outputs of the wallet and the fee reserve.
+    pub account_balance_sat: u64,
 }
 
 impl ValidationContext<'_> {
@@ -47,6 +51,8 @@ impl ValidationContext<'_> {
                 || self.ledger.get_unspent_output(funding_outpoint).is_found();
             if is_funded && !self.ledger.is_known_spent(funding_outpoint) {
                 totals.open_channel_count += 1;
+                totals.balance_sat =
+                    (totals.balance_sat).saturating_add(channel.local_balance_msat / 1000);
                 totals.pending_htlc_count += channel.htlcs.len() as u64;
                 let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);
                 totals.nearest_htlc_expiry = expiries.chain(totals.nearest_htlc_expiry).min();

@@ -126,6 +126,12 @@ impl KeyCeremony {
             );
             return Err(SetupError::InvalidRoster(reason));
         }
+        // In a rotation, the directory of a continuing voter's next keys has no configuration.
+        let config_path = directory.join(crate::CONFIG_FILE);
+        if config_path.exists() {
+            let config: crate::VoterConfig = crate::read_toml(&config_path)?;
+            (config.check_roster(&roster)).map_err(SetupError::InvalidRoster)?;
+        }
         keys.bind_to_roster(fingerprint)?;
         let (directory, exchange_directory) = (directory.into(), exchange_directory.into());
         Ok(Self {

@@ -30,7 +30,12 @@ pub struct VoterConfig {
     /// signer. It is off by default because this disk then no longer suffices to punish an old
     /// breach; see `journal/secret-layout.md`.
     pub recent_history_count: Option<u64>,
-    /// The voter's own bitcoind.
+    /// Whether the voter has no bitcoind, and verifies the watchtowers' blocks instead. It is off by
+    /// default because funds then depend on proof of work; see `journal/light-voters.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub light: bool,
+    /// The voter's own bitcoind, unless it is `light`.
+    #[serde(default, skip_serializing_if = "is_unset")]
     pub ledger: RpcConfig,
 }
 
@@ -184,6 +189,10 @@ pub(crate) fn parse_port(address: &str) -> Result<u16, String> {
         .ok_or_else(|| format!("expected an address of the form host:port, got {address:?}"))
 }
 
+fn is_unset(ledger: &RpcConfig) -> bool {
+    *ledger == RpcConfig::default()
+}
+
 pub(crate) fn check_ledger_url(ledger: &RpcConfig) -> Result<(), String> {
     if ledger.url.starts_with("http://") {
         return Ok(());
@@ -201,7 +210,21 @@ impl VoterConfig {
         for address in &self.dial {
             parse_port(address).map_err(|reason| format!("dial: {reason}"))?;
         }
-        check_ledger_url(&self.ledger)
+        match (self.light, is_unset(&self.ledger)) {
+            (true, true) => Ok(()),
+            (true, false) => Err("a voter with `light = true` has no [ledger] table".into()),
+            (false, _) => check_ledger_url(&self.ledger),
+        }
+    }
+
+    /// Requires that `roster` allows this voter's source of blocks.
+    pub(crate) fn check_roster(&self, roster: &crate::RosterFile) -> Result<(), String> {
+        if self.light && roster.checkpoint.is_none() {
+            return Err(
+                "`light = true` needs a roster from `setup roster --allow-light-voters`".into(),
+            );
+        }
+        Ok(())
     }
 }
 

@@ -67,6 +67,7 @@ impl VoterDirectory {
         let mut config: VoterConfig = read_toml(&path)?;
         config
             .validate()
+            .and_then(|()| config.check_roster(&manifest_file.roster))
             .map_err(|reason| SetupError::from_invalid_file(&path, reason))?;
         config.ledger.cookie_file = config.ledger.cookie_file.map(|file| directory.join(file));
         Ok(Self {

@@ -67,8 +67,8 @@ pub struct InitOptions {
     pub address: Option<String>,
     /// The local address to bind; by default all IPv4 interfaces at the port of `address`.
     pub listen: Option<SocketAddr>,
-    /// The participant's bitcoind.
-    pub ledger: RpcConfig,
+    /// The participant's bitcoind; `None` for a light voter.
+    pub ledger: Option<RpcConfig>,
     /// Encrypts the key file.
     pub passphrase: Option<Passphrase>,
 }
@@ -92,7 +92,15 @@ pub fn initialize_participant(
         let reason = "the key file exists and is never replaced; use an empty directory";
         return Err(SetupError::from_invalid_file(&key_path, reason));
     }
-    let port = check_ledger_url(&ledger)
+    let (light, ledger) = (ledger.is_none(), ledger.unwrap_or_default());
+    let ledger_check = match light {
+        true if name.is_voter() => Ok(()),
+        true => Err(format!(
+            "only a voter can be light; {name} needs a bitcoind"
+        )),
+        false => check_ledger_url(&ledger),
+    };
+    let port = ledger_check
         .and_then(|()| address.as_deref().map(parse_port).transpose())
         .map_err(|reason| SetupError::from_invalid_file(&config_path, reason))?;
     let listen = listen.or(port.map(|port| (Ipv4Addr::UNSPECIFIED, port).into()));
@@ -102,6 +110,7 @@ pub fn initialize_participant(
         write_toml(
             &config_path,
             &VoterConfig {
+                light,
                 listen,
                 ledger,
                 ..Default::default()

@@ -8,7 +8,7 @@ use std::{fmt, io};
 use bitcoin::Network;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, Threshold, hash_tagged};
-use lnquorum_protocol::{Limits, Quorums, Roster, Settings};
+use lnquorum_protocol::{Checkpoint, Limits, Quorums, Roster, Settings};
 
 use crate::file::Record;
 use crate::{Name, Participant, SetupError};
@@ -31,6 +31,8 @@ pub struct RosterOptions {
     pub limits: Limits,
     /// Allows several voters on one host. Valid on regtest only.
     pub is_local: bool,
+    /// Allows light voters, which verify the chain from it.
+    pub checkpoint: Option<Checkpoint>,
 }
 
 /// The participants, the threshold and the initial policy.
@@ -53,6 +55,8 @@ pub struct RosterFile {
     pub participants: Vec<Participant>,
     /// The limits of the policy rules.
     pub limits: Limits,
+    /// Present if voters may be light.
+    pub checkpoint: Option<Checkpoint>,
 }
 
 impl RosterFile {
@@ -94,6 +98,7 @@ impl RosterFile {
             forbids_merged_steps: options.threshold.has_disjoint_signer_sets(),
             participants,
             limits: options.limits,
+            checkpoint: options.checkpoint,
         };
         roster.validate()?;
         roster
@@ -156,6 +161,7 @@ impl RosterFile {
             threshold: self.threshold,
             voters,
             forbids_merged_steps: self.forbids_merged_steps,
+            checkpoint: self.checkpoint,
         }
     }
 
@@ -220,7 +226,8 @@ impl RosterFile {
                     "a local test cluster must use regtest, not {network}"
                 ));
             }
-            Some(_) => {}
+            Some(network) => (self.checkpoint.iter())
+                .try_for_each(|checkpoint| checkpoint.check_network(network))?,
         }
         for (index, second) in self.participants.iter().enumerate() {
             self.participants[..index]
@@ -286,7 +293,8 @@ impl BorshSerialize for RosterFile {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flags = u8::from(self.is_local)
             | u8::from(self.restricts_operator) << 1
-            | u8::from(self.forbids_merged_steps) << 2;
+            | u8::from(self.forbids_merged_steps) << 2
+            | u8::from(self.checkpoint.is_some()) << 3;
         (
             self.chain_hash,
             self.threshold,
@@ -295,7 +303,8 @@ impl BorshSerialize for RosterFile {
             &self.participants,
             &self.limits,
         )
-            .serialize(writer)
+            .serialize(writer)?;
+        (self.checkpoint.iter()).try_for_each(|checkpoint| checkpoint.serialize(writer))
     }
 }
 
@@ -303,8 +312,8 @@ impl BorshDeserialize for RosterFile {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (chain_hash, threshold, witness_count, flags, participants, limits) =
             <(_, _, _, u8, _, _)>::deserialize_reader(reader)?;
-        if flags > 7 {
-            let reason = format!("expected roster flags of at most 7, got {flags}");
+        if flags > 15 {
+            let reason = format!("expected roster flags of at most 15, got {flags}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
         Ok(Self {
@@ -316,6 +325,9 @@ impl BorshDeserialize for RosterFile {
             forbids_merged_steps: flags & 4 != 0,
             participants,
             limits,
+            checkpoint: (flags & 8 != 0)
+                .then(|| Checkpoint::deserialize_reader(reader))
+                .transpose()?,
         })
     }
 }
@@ -377,6 +389,7 @@ mod tests {
                     .map(build_participant)
                     .collect(),
                 limits: Limits::default(),
+                checkpoint: None,
             };
             roster.check_watchtower_hosts().is_ok()
         };

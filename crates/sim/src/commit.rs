@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Progress, Reply, Request, SyncProof, VoterIndex};
 use lnquorum_voter::{ReplySchedule, Urgency};
 use tokio::time::Instant;
@@ -22,7 +23,10 @@ impl Simulation {
         let process = self.get_machine(voter).process.clone();
         self.get_machine(voter).replies = ReplySchedule::new(Instant::now().into_std());
         if self.plan.has_followers() {
-            let follower = self.start_follower(Some(LedgerHost::Voter(voter)), &process);
+            let follower = match self.plan.has_light_voters && voter < self.plan.shape.0 {
+                true => self.start_light_follower(),
+                false => self.start_follower(Some(LedgerHost::Voter(voter)), &process),
+            };
             let machine = &mut *self.get_machine(voter);
             machine.host.ledger = std::sync::Arc::new(follower.clone());
             machine.follower = Some(follower);
@@ -43,7 +47,19 @@ impl Simulation {
         machine.is_due_earlier.notify_one();
         machine.host.now_s = self.get_time_s();
         machine.host.connection_epoch = envelope.connection_epoch.clone();
-        let progress = (machine.host).start_request(envelope.sender, envelope.request.clone());
+        let progress = match (&envelope.request, &machine.follower) {
+            (Request::Ledger(request), Some(follower)) => {
+                // Simulated blocks are 600 s apart, and so run ahead of the clocks.
+                let now_s = self
+                    .ledger
+                    .get_tip_time_s()
+                    .unwrap_or(0)
+                    .max(machine.host.now_s);
+                let voter = &machine.host.core;
+                Reply::from(follower.serve_request(voter, envelope.sender, request, now_s)).into()
+            }
+            _ => (machine.host).start_request(envelope.sender, envelope.request.clone()),
+        };
         machine.host.connection_epoch = Default::default();
         let reply = match progress {
             Progress::Finished(reply) => reply,

@@ -75,6 +75,8 @@ pub enum Suite {
     Protocol,
     /// A generated workload over the public API, against a reference model.
     Workload,
+    /// The same workload, with K light devices.
+    LightWorkload,
 }
 
 /// A property that a run broke.
@@ -188,6 +190,10 @@ pub fn run_seeds(
                     let outcome = match suite {
                         Suite::Protocol => run_seed(seed),
                         Suite::Workload => run_workload_seed(seed),
+                        Suite::LightWorkload => run_and_catch_panics(Plan {
+                            has_light_voters: true,
+                            ..Plan::draw_workload(seed)
+                        }),
                     };
                     report.lock().add_outcome(seed, outcome);
                 }

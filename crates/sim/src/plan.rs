@@ -60,6 +60,8 @@ pub(super) struct Plan {
     pub has_gateway: bool,
     /// Whether a workload ends with a hostile node, K-1 lying voters and a fee market.
     pub has_fee_market: bool,
+    /// Whether the first K devices have no bitcoind.
+    pub has_light_voters: bool,
 }
 
 impl Plan {
@@ -141,6 +143,7 @@ impl Plan {
             is_workload: false,
             has_gateway: false,
             has_fee_market: false,
+            has_light_voters: false,
         };
         (plan, rng)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{Follower, FollowerConfig, LightConfig, RpcClient, RpcError, RpcTransport};
 use lnquorum_protocol::VoterIndex;
 use lnquorum_protocol::spend::Account;
 use parking_lot::Mutex;
@@ -77,6 +77,17 @@ impl Simulation {
         let rpc = self.connect_with_loss(host, process, self.rpc_loss_probability.clone());
         let config = FollowerConfig::for_accounts(&self.keys.cluster, &Account::ALL);
         Follower::start(rpc, config)
+    }
+
+    /// Starts the ledger view of a light voter, which keeps nothing across a crash.
+    pub fn start_light_follower(&self) -> Follower {
+        let cluster = &self.keys.cluster;
+        let light = LightConfig::for_cluster(cluster, self.get_rng().random());
+        let light = LightConfig {
+            is_deterministic: true,
+            ..light.expect("a run with light voters has a checkpoint")
+        };
+        Follower::start_light(light, FollowerConfig::for_accounts(cluster, &Account::ALL))
     }
 
     fn connect_with_loss(

@@ -12,7 +12,7 @@ use bitcoin::{OutPoint, TxOut};
 use futures::FutureExt;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::Follower;
-use lnquorum_protocol::{Cluster, Limits, Request, Response, Slot, VoterIndex, Writes};
+use lnquorum_protocol::{Checkpoint, Cluster, Limits, Request, Response, Slot, VoterIndex, Writes};
 use lnquorum_voter::ReplySchedule;
 use parking_lot::Mutex;
 use rand::distr::uniform::{SampleRange, SampleUniform};
@@ -60,7 +60,7 @@ impl Machine {
         let writes = self.host.core.take_writes();
         if let Some(follower) = &self.follower {
             (writes.funding_outpoints.iter())
-                .for_each(|outpoint| follower.watch_outpoint(*outpoint));
+                .for_each(|&(outpoint, min_height)| follower.watch_funding(outpoint, min_height));
         }
         writes
     }
@@ -111,6 +111,8 @@ impl Simulation {
                 plan.seed.rotate_left(32) ^ 1 << 63,
             ));
             let mut manifest = keys.cluster.manifest().clone();
+            manifest.roster.checkpoint = (plan.has_light_voters)
+                .then(|| Checkpoint::from_genesis_block(bitcoin::Network::Regtest));
             (manifest.settings.watchtower_keys).push(key.public_identity());
             keys.cluster = Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?);
             watchtower_keys.push(key);

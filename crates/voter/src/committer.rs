@@ -48,8 +48,8 @@ pub(crate) fn sync_writes(service: &Service) -> Result<SyncProof, VoterError> {
 }
 
 fn commit_writes(service: &Service, writes: Writes) -> Result<(), VoterError> {
-    for outpoint in &writes.funding_outpoints {
-        service.ledger.watch_outpoint(*outpoint);
+    for &(outpoint, min_height) in &writes.funding_outpoints {
+        service.ledger.watch_funding(outpoint, min_height);
     }
     let batch = build_batch(writes);
     if !batch.is_empty() {

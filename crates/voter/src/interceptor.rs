@@ -6,7 +6,7 @@ use lnquorum_storage::{Batch, StorageError, Store};
 /// The daemon's calls into the state machine, the store and the network. The product uses
 /// [`PassThrough`], and no configuration selects another implementation.
 pub trait Interceptor: Send + Sync + 'static {
-    /// Serves `request` on a worker thread. `Request::History` does not pass here.
+    /// Serves `request` on a worker thread. `Request::History` and `Request::Ledger` do not pass here.
     fn start_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Progress {
         voter.start_request(request, context)
     }

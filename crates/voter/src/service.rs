@@ -34,7 +34,8 @@ pub(crate) struct Service {
     pub update_jobs: JobScheduler,
     /// Long requests, which have their own workers so that they cannot occupy all others.
     pub bulk_jobs: JobScheduler,
-    /// The requests that wait for the history's disk.
+    /// The requests that wait for the history's disk or decode a block. They have one worker, which
+    /// bounds the memory of decoded blocks.
     pub history_jobs: JobScheduler,
     pub replies: ReplyQueue<(Job, Reply)>,
     pub recent_history_count: Option<u64>,
@@ -59,6 +60,11 @@ pub(crate) struct Origin {
     pub epoch: ConnectionEpoch,
 }
 
+/// Uses no generator state in this process, which a memory snapshot would duplicate.
+pub(crate) fn generate_challenge() -> [u8; 32] {
+    rand::RngExt::random(&mut rand::rand_core::UnwrapErr(rand::rngs::SysRng))
+}
+
 impl Job {
     pub(crate) fn has_same_sender(&self, other: &Self) -> bool {
         self.origin.identity == other.origin.identity
@@ -81,6 +87,7 @@ impl Service {
         self.clock.read_time_s(|| {
             tracing::warn!("suspend or clock jump: dropping nonces and waiting for fresh reports");
             self.metrics.clock_jumps.inc();
+            self.ledger.repeat_height_check(generate_challenge());
             self.voter
                 .restart(&mut rand::rand_core::UnwrapErr(rand::rngs::SysRng));
         })

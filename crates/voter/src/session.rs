@@ -88,7 +88,7 @@ fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<SenderSlot>, Job)>) {
     };
     divert_jobs(&service.bulk_jobs, is_bulk_request);
     divert_jobs(&service.history_jobs, |request| {
-        matches!(request, Request::History(_))
+        matches!(request, Request::History(_) | Request::Ledger(_))
     });
     if !jobs.is_empty() {
         let votes = jobs

@@ -106,6 +106,11 @@ fn dispatch_reply(service: &Service, job: Job, reply: Reply) {
 }
 
 fn start_job(service: &Service, job: &Job) -> Result<Progress, VoterError> {
+    if let Request::Ledger(request) = &job.request {
+        let (sender, now_s) = (job.origin.identity, service.read_time_s());
+        let response = (service.ledger).serve_request(&service.voter, sender, request, now_s);
+        return Ok(Reply::from(response).into());
+    }
     if let Request::History(request) = &job.request {
         let response = match service
             .voter

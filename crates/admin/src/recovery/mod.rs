@@ -8,6 +8,7 @@ mod channels;
 mod close_requests;
 mod key_cache;
 mod key_search;
+mod light_devices;
 mod limits;
 mod openings;
 mod payment_keys;
@@ -33,6 +34,7 @@ use lnquorum_protocol::{
 };
 use lnquorum_setup::{CoordinatorDirectory, Name};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::channels::{ChannelOverview, FundingStatus};
 pub use self::close_requests::CloseRequester;
@@ -51,6 +53,8 @@ const CONCURRENT_ADOPTION_COUNT: usize = 64;
 pub struct Recovery {
     client: Client,
     follower: Follower,
+    /// Delivers blocks to light devices.
+    _supply_task: AbortOnDropHandle<()>,
     devices: DeviceSet,
     lost_devices: DeviceSet,
     /// The devices that have not caught up since their start, so that their disks may be old.
@@ -99,6 +103,7 @@ impl Recovery {
             join_all(devices.iter().map(|device| has_node_epoch(&client, device))).await;
         let mut recovery = Self {
             limits: DeviceLimits::from_devices(client.clone(), devices).await?,
+            _supply_task: light_devices::start_supply(client.clone(), follower.clone()),
             client,
             follower,
             devices,
@@ -241,6 +246,7 @@ impl Recovery {
                 refused_slots.extend(self.send_states(device, states).await?);
             }
         }
+        self.wait_for_light_devices().await;
         Ok(refused_slots)
     }
 

@@ -40,7 +40,7 @@ pub fn start_recovery(path: &Path, options: StartOptions) -> Result<(Cluster, Fr
             name: Name::Operator,
             address: None,
             listen,
-            ledger: ledger.clone(),
+            ledger: Some(ledger.clone()),
             passphrase: None,
         };
         initialize_participant(path, path, options)?;

@@ -84,6 +84,7 @@ impl Target {
                     limits: required_limits.policy.clone(),
                     // The set-up deposits it, as on a deployed cluster.
                     funds_fee_reserve: false,
+                    light_voters: workload.list_light_voters(),
                     ..ClusterOptions::for_deployment(executable, &directory)
                 };
                 let (workload, node_limits) = (workload.clone(), required_limits.node);

@@ -161,6 +161,9 @@ pub struct VoterProfile {
     /// Added to each durable write.
     #[serde(default)]
     pub fsync_ms: f64,
+    /// Whether the voter has no bitcoind.
+    #[serde(default)]
+    pub light: bool,
 }
 
 fn get_default_htlc_sat() -> u64 {
@@ -222,8 +225,22 @@ impl Workload {
         devices.sort_by(|a, b| get_mean_vote_ms(a).total_cmp(&get_mean_vote_ms(b)));
         VoterProfile {
             index,
+            light: false,
             ..devices[usize::from(self.threshold) - 1]
         }
+    }
+
+    /// Returns the indexes of the light voters, where the witnesses follow the devices.
+    pub fn list_light_voters(&self) -> Vec<u8> {
+        let list_indexes = |profiles: &[VoterProfile], offset: u8| {
+            let light = profiles.iter().filter(|profile| profile.light);
+            Vec::from_iter(light.map(|profile| profile.index.saturating_add(offset)))
+        };
+        [
+            list_indexes(&self.devices, 0),
+            list_indexes(&self.witnesses, self.device_count),
+        ]
+        .concat()
     }
 
     /// Checks that no fault names a witness that a cluster with `witness_count` lacks.

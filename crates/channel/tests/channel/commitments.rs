@@ -49,6 +49,12 @@ fn both_parties_build_the_same_valid_commitment() {
         );
         assert_valid_input(&signed, 0, &[context.build_funding_output()]);
         assert!(signed.weight().to_wu() <= compute_commitment_weight(2));
+        assert!(context.is_signed_commitment(&content, &signed));
+        let other_signature = parties.sign_funding_spend(&[1; 32]);
+        let forged = attach_funding_signature(&commitment.transaction, &other_signature);
+        for unsigned in [&commitment.transaction, &forged] {
+            assert!(!context.is_signed_commitment(&content, unsigned));
+        }
         assert_eq!(
             FUNDING_SAT - sum_outputs_sat(&signed),
             compute_commitment_fee_sat(2500, 2)

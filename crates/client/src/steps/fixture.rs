@@ -34,6 +34,7 @@ pub fn build_cluster() -> Cluster {
     let share_points = [1, 2, 3, 4, 5].map(|index| Point::from_secret(&[index + 1; 32]).unwrap());
     let manifest = Manifest {
         roster: Roster {
+            checkpoint: None,
             forbids_merged_steps: false,
             chain_hash: [0; 32],
             threshold,

@@ -190,6 +190,7 @@ impl TestCluster {
             .collect();
         let manifest = Manifest {
             roster: Roster {
+                checkpoint: None,
                 forbids_merged_steps: false,
                 chain_hash: ChainHash::REGTEST.to_bytes(),
                 threshold,

@@ -9,9 +9,9 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network};
 use lnquorum_console::relay::{MAX_ROTATION_BYTES, MAX_SETUP_BYTES};
 use lnquorum_crypto::{Point, Threshold};
-use lnquorum_ledger::RpcConfig;
+use lnquorum_ledger::{RpcClient, RpcConfig};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Limits, Quorums};
+use lnquorum_protocol::{Checkpoint, Limits, Quorums};
 use lnquorum_setup::{
     CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, Fingerprint, InitOptions, KEY_FILE,
     KeyCeremony, KeyFile, MANIFEST_FILE, ManifestFile, Name, Participant, Passphrase, Progress,
@@ -151,8 +151,11 @@ pub(super) struct InitArgs {
     #[arg(long, value_name = "IP:PORT", requires = "address")]
     listen: Option<SocketAddr>,
     /// The JSON-RPC URL of this host's bitcoind.
-    #[arg(long, value_name = "URL")]
-    ledger_url: String,
+    #[arg(long, value_name = "URL", required_unless_present = "light")]
+    ledger_url: Option<String>,
+    /// Run this voter without bitcoind, on the watchtowers' blocks. Funds then depend on proof of work.
+    #[arg(long, conflicts_with_all = ["ledger_url", "ledger_cookie_file"])]
+    light: bool,
     /// bitcoind's cookie file.
     #[arg(long, value_name = "FILE")]
     ledger_cookie_file: Option<PathBuf>,
@@ -195,6 +198,15 @@ struct RosterArgs {
     /// Allow several voters on one host. For tests on regtest only.
     #[arg(long)]
     local: bool,
+    /// Allow voters without bitcoind. Funds then depend on proof of work. It cannot be added later.
+    #[arg(long)]
+    allow_light_voters: bool,
+    /// The bitcoind that supplies the light voters' checkpoint [default on regtest: the genesis block].
+    #[arg(long, value_name = "URL", requires = "allow_light_voters")]
+    ledger_url: Option<String>,
+    /// That bitcoind's cookie file.
+    #[arg(long, value_name = "FILE", requires = "ledger_url")]
+    ledger_cookie_file: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -279,10 +291,10 @@ impl InitArgs {
             name: self.name,
             address: self.address.clone(),
             listen: self.listen,
-            ledger: RpcConfig {
+            ledger: self.ledger_url.as_ref().map(|url| RpcConfig {
                 cookie_file,
-                ..RpcConfig::new(self.ledger_url.clone())
-            },
+                ..RpcConfig::new(url)
+            }),
             passphrase: (!self.no_passphrase)
                 .then(Passphrase::read_new)
                 .transpose()?,
@@ -325,7 +337,11 @@ impl InitArgs {
             (self.ledger_cookie_file.as_ref().map(std::path::absolute)).transpose()?;
         for (option, is_equal) in [
             ("--listen", self.listen.is_none() || self.listen == listen),
-            ("--ledger-url", self.ledger_url == ledger.url),
+            (
+                "--ledger-url",
+                self.light || self.ledger_url.as_ref() == Some(&ledger.url),
+            ),
+            ("--light", self.light == ledger.url.is_empty()),
             (
                 "--ledger-cookie-file",
                 cookie_file.is_none() || cookie_file == ledger.cookie_file,
@@ -385,6 +401,10 @@ fn create_roster(args: RosterArgs) -> anyhow::Result<()> {
         network: args.network,
         limits: limits.unwrap_or_default(),
         is_local: args.local,
+        checkpoint: args
+            .allow_light_voters
+            .then(|| read_checkpoint(&args))
+            .transpose()?,
     };
     if !args.relay.is_set() {
         return print_roster(&RosterFile::create(&args.exchange, options)?);
@@ -399,6 +419,37 @@ fn create_roster(args: RosterArgs) -> anyhow::Result<()> {
     let exchange = args.exchange.clone();
     (args.relay).run_command(&args.exchange, MAX_SETUP_BYTES, move || {
         publish_roster(&exchange, names, options)
+    })
+}
+
+fn read_checkpoint(args: &RosterArgs) -> anyhow::Result<Checkpoint> {
+    let Some(url) = &args.ledger_url else {
+        anyhow::ensure!(
+            args.network == Network::Regtest,
+            "--allow-light-voters needs --network bitcoin, and --ledger-url for the checkpoint"
+        );
+        return Ok(Checkpoint::from_genesis_block(args.network));
+    };
+    let config = RpcConfig {
+        cookie_file: args.ledger_cookie_file.clone(),
+        ..RpcConfig::new(url)
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let rpc = RpcClient::new(&config)?;
+        let (expected, tip) = (args.network.to_core_arg(), rpc.get_tip().await?);
+        anyhow::ensure!(
+            tip.network == expected,
+            "the ledger is on network {:?}, expected {expected:?}",
+            tip.network
+        );
+        anyhow::ensure!(
+            !tip.is_initial_download,
+            "the ledger's initial block download is in progress"
+        );
+        Ok(rpc.read_checkpoint().await?)
     })
 }
 
@@ -510,6 +561,12 @@ pub(super) fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
         "Fee reserve:     {}",
         manifest.compute_address(Account::FeeReserve)?
     );
+    if manifest.roster.checkpoint.is_some() {
+        println!(
+            "Light voters:    allowed; funds at these addresses then depend on proof of work: {}.",
+            Checkpoint::ASSUMPTION
+        );
+    }
     if let Some(lineage) = manifest.to_manifest()?.lineage
         && !lineage.retired_slots.is_empty()
     {
@@ -583,6 +640,15 @@ fn print_consequences(roster: &RosterFile) -> Result<(), SetupError> {
     if roster.witness_count > 0 {
         println!(
             "Witnesses hold no key share, but count toward the {k} compromised voters that put funds at risk."
+        );
+    }
+    if let Some(checkpoint) = &roster.checkpoint {
+        println!(
+            "Voters may be light. They verify the chain from {checkpoint}; compare that with a bitcoind of your own."
+        );
+        println!(
+            "All funds in channels, the wallet and the fee reserve then depend on proof of work: {}.",
+            Checkpoint::ASSUMPTION
         );
     }
     println!("None of these numbers can be changed later.");

@@ -21,6 +21,9 @@ pub struct Args {
     /// Runs generated workloads over the public API, instead of attacks on the protocol.
     #[arg(long)]
     workloads: bool,
+    /// Makes K devices of each workload light voters.
+    #[arg(long, requires = "workloads")]
+    light_voters: bool,
     /// Prints the report as JSON.
     #[arg(long)]
     json: bool,
@@ -33,6 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let started_at = Instant::now();
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seed_count);
     let suite = match args.workloads {
+        true if args.light_voters => Suite::LightWorkload,
         true => Suite::Workload,
         false => Suite::Protocol,
     };

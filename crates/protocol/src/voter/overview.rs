@@ -34,6 +34,9 @@ impl Voter {
                 .compute_channel_totals(states.iter().map(|state| &**state)),
             fee_reserve: validation_context.compute_reserve_usage(&states),
             tip_time_s: ledger.get_tip_time_s(),
+            account_balance_sat: (crate::spend::Account::ALL.iter())
+                .map(|&account| ledger.get_balance_sat(self.cluster.get_script(account)))
+                .sum(),
             has_active_node: now_s.abs_diff(polled_at_s) <= NODE_POLL_TIMEOUT_S,
         }
     }

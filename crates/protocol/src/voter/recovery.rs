@@ -204,7 +204,8 @@ impl Voter {
         }
     }
 
-    /// Tells whether `local` has spent the funding output at `confirmation_depth`.
+    /// Tells whether `local` has spent the funding output at `confirmation_depth`. A forged block can
+    /// have any commitment, but no signature that K devices have not made.
     fn is_commitment_confirmed(&self, local: &LocalCommitment, context: &Context) -> bool {
         let certified = self.get_certified(local.slot);
         let Some(channel) = (certified.as_ref()).and_then(|own| own.state.channel.as_ref()) else {
@@ -215,8 +216,7 @@ impl Voter {
             .into_found();
         spend.is_some_and(|spend| {
             spend.depth >= self.get_settings().limits.confirmation_depth
-                && (channel.setup.context.build_commitment(&local.content))
-                    .is_ok_and(|commitment| commitment.txid == spend.transaction.compute_txid())
+                && (channel.setup.context).is_signed_commitment(&local.content, &spend.transaction)
         })
     }
 

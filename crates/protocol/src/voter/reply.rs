@@ -39,7 +39,7 @@ impl Request {
     pub fn depends_on_records(&self) -> bool {
         !matches!(
             self,
-            Self::GetNonces { .. } | Self::GetTermPoints(_) | Self::SumTerms(_)
+            Self::Ledger(_) | Self::GetNonces { .. } | Self::GetTermPoints(_) | Self::SumTerms(_)
         )
     }
 }

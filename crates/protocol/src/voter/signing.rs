@@ -83,6 +83,7 @@ impl Voter {
                         request.check_node_claim(validation_context)?;
                     }
                     let prepared = request.prepare(validation_context)?;
+                    validation_context.check_funding_is_countable(request)?;
                     check_funded_terms(request, validation_context, |version| {
                         self.records.lock().administration.get_settings(version)
                     })?;

@@ -35,7 +35,7 @@ impl Hosts {
             name: name.parse().unwrap(),
             address: (name != "device2").then(|| format!("{name}.example:9736")),
             listen: None,
-            ledger: RpcConfig::new("http://127.0.0.1:18443"),
+            ledger: Some(RpcConfig::new("http://127.0.0.1:18443")),
             passphrase: None,
         };
         initialize_participant(&self.get_path(name), &self.get_path("exchange"), options)
@@ -50,6 +50,7 @@ impl Hosts {
         edit: impl FnOnce(&mut RosterOptions),
     ) -> Result<Fingerprint, SetupError> {
         let mut options = RosterOptions {
+            checkpoint: None,
             threshold: Threshold::new(2, 3).unwrap(),
             witness_count: 1,
             network: Network::Regtest,

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use lnquorum_crypto::IdentityKey;
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{
     Act, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId, Evidence,
     Freeze, InvalidRequest, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule,
     RuleSet, SlotReport, Update, Vote, VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::ledger::verify_scripts;
 use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError, ScriptedChannel,
@@ -566,6 +568,11 @@ fn sibling_of_a_certified_version_is_refused_after_a_later_vote_or_without_its_s
 /// Devices 0 to 2 sign a pending version, and device 3 has voted to close with its certified sibling.
 /// Returns the answer of device 3 to a second recovery, once that version has `depth` confirmations.
 fn bind_device_with_close_vote(depth: u32) -> Response {
+    bind_device_with_view(depth, |ledger| Arc::new(ledger))
+}
+
+/// Like [`bind_device_with_close_vote`], where `build_view` gives device 3 its view of the ledger.
+fn bind_device_with_view(depth: u32, build_view: fn(Ledger) -> Arc<dyn LedgerView>) -> Response {
     let mut fixture = Fixture::start();
     let [(step, _), (sibling, proposal)] = [(); 2].map(|()| fixture.prepare_merged_step(false));
     fixture.propose_step(&sibling, &[0]);
@@ -583,8 +590,37 @@ fn bind_device_with_close_vote(depth: u32) -> Response {
         (fixture.cluster.ledger.mine_transactions(&[transaction])).unwrap();
         fixture.cluster.ledger.mine(depth - 1);
     }
+    fixture.cluster.hosts[3].lock().ledger = build_view(fixture.cluster.ledger.clone());
     let mut recovery = fixture.freeze_devices([1, 2, 3]);
     fixture.bind_device(&mut recovery, 3, &proposal)
+}
+
+/// The view of a light device whose forged blocks have each spend with a false signature.
+struct ForgedLedger(Ledger);
+
+impl LedgerView for ForgedLedger {
+    fn get_height(&self) -> Option<u32> {
+        Some(self.0.get_height())
+    }
+
+    fn get_unspent_output(&self, outpoint: &bitcoin::OutPoint) -> Lookup<ConfirmedOutput> {
+        self.0.get_unspent_output(outpoint)
+    }
+
+    fn get_spend(&self, outpoint: &bitcoin::OutPoint) -> Lookup<ConfirmedSpend> {
+        LedgerView::get_spend(&self.0, outpoint).map(|spend| ConfirmedSpend {
+            transaction: lnquorum_channel::attach_funding_signature(&spend.transaction, &[1; 64])
+                .into(),
+            ..spend
+        })
+    }
+}
+
+#[test]
+fn second_recovery_binds_no_version_that_a_block_has_without_its_signature() {
+    let depth = build_test_limits().confirmation_depth;
+    let response = bind_device_with_view(depth, |ledger| Arc::new(ForgedLedger(ledger)));
+    assert_eq!(response, Response::Refused(Refusal::Conflict));
 }
 
 /// The HTLC transactions of that version need the second plan.

@@ -69,6 +69,8 @@ pub struct ClusterOptions {
     /// Whether the node keeps few key slots and nonces. Filling the default pools takes most of a
     /// short test's CPU time.
     pub has_small_pools: bool,
+    /// The voters without bitcoind, which get blocks only while a watchtower runs.
+    pub light_voters: Vec<u8>,
 }
 
 impl ClusterOptions {
@@ -90,6 +92,7 @@ impl ClusterOptions {
             block_interval: None,
             limits_thread_pools: true,
             has_small_pools: true,
+            light_voters: Vec::new(),
         }
     }
 

@@ -45,13 +45,12 @@ pub(super) fn provision_participants(
         participants.map(|(name, address)| {
             let mut command = build_command("init", Some(name));
             command.arg("--exchange").arg(&exchange);
-            command.args([
-                "--name",
-                &name.to_string(),
-                "--ledger-url",
-                ledger_url,
-                "--no-passphrase",
-            ]);
+            command.args(["--name", &name.to_string(), "--no-passphrase"]);
+            let get_name = |&voter: &u8| Some(voters.get(usize::from(voter))?.0);
+            match (options.light_voters.iter()).any(|voter| get_name(voter) == Some(name)) {
+                true => command.arg("--light"),
+                false => command.args(["--ledger-url", ledger_url]),
+            };
             if let Some(address) = address {
                 command.args(["--address", &address, "--listen", &address]);
             }
@@ -68,6 +67,7 @@ pub(super) fn provision_participants(
         .arg(&exchange)
         .arg("--limits")
         .arg(limits_path);
+    command.args((!options.light_voters.is_empty()).then_some("--allow-light-voters"));
     command.args(["--network", "regtest", "--local"]);
     command.args(["--threshold", &options.threshold.to_string()]);
     command.args(["--devices", &options.device_count.to_string()]);

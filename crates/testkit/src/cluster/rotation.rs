@@ -81,8 +81,12 @@ impl LocalRotation {
                 rotation.exchange_directory.join(name.to_string()),
             )?;
             let url = cluster.get_ledger_config().url;
+            let source = match cluster.options.light_voters.contains(&voter) {
+                true => "--light".into(),
+                false => format!("--ledger-url {url}"),
+            };
             let arguments = format!(
-                "setup init --name {name} --address {address} --listen {address} --ledger-url {url} --no-passphrase"
+                "setup init --name {name} --address {address} --listen {address} {source} --no-passphrase"
             );
             commands.push(rotation.build_command(&arguments, name));
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bitcoin::{
-    Amount, Block, BlockHash, Network, OutPoint, Script, ScriptBuf, Transaction, TxIn,
+    Amount, Block, BlockHash, FeeRate, Network, OutPoint, Script, ScriptBuf, Transaction, TxIn,
     TxMerkleNode, TxOut, Txid, Weight, Witness, absolute, block, constants::genesis_block,
     hashes::Hash, merkle_tree, script, transaction,
 };
@@ -19,7 +19,7 @@ use crate::script::ClusterKeys;
 /// The block weight limit, less an allowance for the header and the coinbase.
 pub(super) const MAX_TRANSACTIONS_WEIGHT: Weight = Weight::from_wu(4_000_000 - 4_000);
 const HALVING_INTERVAL: u32 = 150;
-const WITNESS_COMMITMENT_PREFIX: [u8; 6] = [0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
+pub(super) const WITNESS_COMMITMENT_PREFIX: [u8; 6] = [0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
 
 #[derive(Clone, Debug)]
 pub(super) struct Coin {
@@ -91,6 +91,17 @@ impl Chain {
         self.heights.get(&hash).copied()
     }
 
+    /// Returns the connected or disconnected block `hash` with its height.
+    pub fn find_block(&self, hash: BlockHash) -> Option<(u32, &Block)> {
+        match self.get_block_height(hash) {
+            Some(height) => Some((height, &self.get_block(height)?.block)),
+            None => (self
+                .list_stale_blocks()
+                .map(|(height, block)| (*height, &**block)))
+            .find(|(_, block)| block.block_hash() == hash),
+        }
+    }
+
     /// Lists the disconnected blocks with their heights, the latest first.
     pub fn list_stale_blocks(&self) -> impl Iterator<Item = &(u32, Arc<Block>)> {
         self.stale_blocks.iter().rev()
@@ -139,9 +150,10 @@ impl Chain {
     }
 
     /// Mines and connects a block with `candidates`, which the caller has validated in this order.
-    pub fn mine_block(&mut self, candidates: Vec<Candidate>) {
+    /// Its coinbase claims at least the fees of a full block at `feerate`.
+    pub fn mine_block(&mut self, candidates: Vec<Candidate>, feerate: FeeRate) {
         let height = self.get_height() + 1;
-        let block = self.assemble_block(&candidates, height);
+        let block = self.assemble_block(&candidates, height, feerate);
         let mut spent_coins = Vec::new();
         self.add_outputs(block.txdata[0].compute_txid(), &block.txdata[0], height, 0);
         for (index, candidate) in candidates.iter().enumerate() {
@@ -202,7 +214,7 @@ impl Chain {
         }
     }
 
-    fn assemble_block(&mut self, candidates: &[Candidate], height: u32) -> Block {
+    fn assemble_block(&mut self, candidates: &[Candidate], height: u32, feerate: FeeRate) -> Block {
         self.extra_nonce += 1;
         let subsidy = Amount::from_int_btc(50)
             .to_sat()
@@ -233,8 +245,11 @@ impl Chain {
                     value: Amount::from_sat(subsidy.unwrap_or(0)) + fees,
                     script_pubkey: faucet::build_script(),
                 },
+                // The fees of the traffic that is not simulated are unspendable, and change no balance.
                 TxOut {
-                    value: Amount::ZERO,
+                    value: (feerate.fee_wu(Weight::MAX_BLOCK))
+                        .and_then(|total| total.checked_sub(fees))
+                        .unwrap_or(Amount::ZERO),
                     script_pubkey: ScriptBuf::from_bytes(commitment_script),
                 },
             ],
@@ -260,9 +275,7 @@ impl Chain {
             txdata: std::iter::once(coinbase).chain(transactions).collect(),
         };
         block.header.merkle_root = block.compute_merkle_root().unwrap_or_else(Hash::all_zeros);
-        while block.header.validate_pow(block.header.target()).is_err() {
-            block.header.nonce += 1;
-        }
+        super::solve_header(&mut block.header);
         block
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bitcoin::{
-    Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, opcodes::OP_TRUE,
-    transaction,
+    Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute,
+    opcodes::OP_TRUE, transaction,
 };
 
 use super::{
@@ -42,7 +42,7 @@ fn build_transaction(outpoints: &[OutPoint], output: Vec<TxOut>) -> Transaction 
 
 /// Mines up to [`INITIAL_HEIGHT`] and returns one output that holds the mature coinbases' value.
 pub(super) fn mine_initial_blocks(chain: &mut Chain) -> OutPoint {
-    (1..INITIAL_HEIGHT).for_each(|_| chain.mine_block(Vec::new()));
+    (1..INITIAL_HEIGHT).for_each(|_| chain.mine_block(Vec::new(), FeeRate::ZERO));
     let script_pubkey = build_script();
     let (outpoints, spent_outputs): (Vec<_>, Vec<_>) = (chain.list_coins(&script_pubkey))
         .filter(|(_, coin)| coin.height <= COINBASE_COUNT)
@@ -57,15 +57,18 @@ pub(super) fn mine_initial_blocks(chain: &mut Chain) -> OutPoint {
         }],
     ));
     let (txid, weight) = (transaction.compute_txid(), transaction.weight());
-    chain.mine_block(vec![Candidate {
-        txid,
-        transaction,
-        spent_outputs,
-        fee: Amount::ZERO,
-        weight,
-        entry_height: 0,
-        is_from_faucet: true,
-    }]);
+    chain.mine_block(
+        vec![Candidate {
+            txid,
+            transaction,
+            spent_outputs,
+            fee: Amount::ZERO,
+            weight,
+            entry_height: 0,
+            is_from_faucet: true,
+        }],
+        FeeRate::ZERO,
+    );
     OutPoint::new(txid, 0)
 }
 

@@ -79,7 +79,7 @@ pub(super) fn dispatch_call(
         "getblock" => {
             let state = ledger.state.read();
             let height = state.chain.get_block_height(parse_param(params, 0)?);
-            if height.is_some() && height < behavior.prune_height {
+            if height.is_some() && height < state.get_prune_height() {
                 return Err(CallError::new(
                     error_code::MISCELLANEOUS,
                     "Block not available (pruned data)",
@@ -117,7 +117,7 @@ fn find_transaction(
     if let Some(candidate) = state.mempool.get_candidate(&txid) {
         return Ok((&candidate.transaction, None));
     }
-    let reason = match state.behavior.transaction_index {
+    let reason = match state.behavior.get_transaction_index() {
         TransactionIndex::Synced => {
             if let Some((height, index)) = chain.get_location(txid)
                 && let Some(stored) = chain.get_block(height)
@@ -158,9 +158,9 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                 "bestblockhash": tip_hash,
                 "time": chain.get_tip().block.header.time,
                 "initialblockdownload": behavior.is_initial_download,
-                "pruned": behavior.prune_height.is_some(),
+                "pruned": state.get_prune_height().is_some(),
             });
-            if let Some(prune_height) = behavior.prune_height {
+            if let Some(prune_height) = state.get_prune_height() {
                 info["pruneheight"] = json!(prune_height);
             }
             if let Some(challenge) = &behavior.signet_challenge {
@@ -171,7 +171,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         "getnetworkinfo" => {
             json!({"version": behavior.version.unwrap_or(state.policy.get_version())})
         }
-        "getindexinfo" => match behavior.transaction_index {
+        "getindexinfo" => match behavior.get_transaction_index() {
             TransactionIndex::Synced => {
                 json!({"txindex": {"synced": true, "best_block_height": tip_height}})
             }
@@ -192,15 +192,12 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         }
         "getblockheader" => {
             let hash: BlockHash = parse_param(params, 0)?;
-            let height = chain.get_block_height(hash).or_else(|| {
-                Some(
-                    chain
-                        .list_stale_blocks()
-                        .find(|(_, block)| block.block_hash() == hash)?
-                        .0,
-                )
-            });
-            json!({"hash": hash, "height": height.ok_or_else(|| CallError::new(error_code::NOT_FOUND, "Block not found"))?})
+            let (height, block) = (chain.find_block(hash))
+                .ok_or_else(|| CallError::new(error_code::NOT_FOUND, "Block not found"))?;
+            match parse_param::<Option<bool>>(params, 1)? {
+                Some(false) => json!(serialize_hex(&block.header)),
+                _ => json!({"hash": hash, "height": height}),
+            }
         }
         "gettxout" => {
             if parse_param::<Option<bool>>(params, 2)? != Some(false) {

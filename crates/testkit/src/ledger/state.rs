@@ -98,6 +98,14 @@ impl State {
         Candidate::new(Arc::new(transaction.clone()), spent_outputs)
     }
 
+    /// Returns the lowest block that `getblock` returns, if pruning is enabled.
+    pub fn get_prune_height(&self) -> Option<u32> {
+        let block_count = self.chain.get_height() + 1;
+        let retained_count = self.behavior.retained_block_count;
+        (retained_count.map(|count| block_count.saturating_sub(count)))
+            .max(self.behavior.prune_height)
+    }
+
     /// Returns the feerate that the faucet pays, and below which nothing is mined.
     pub fn get_base_feerate(&self) -> FeeRate {
         (self.min_feerate.unwrap_or(FeeRate::BROADCAST_MIN)).max(self.policy.get_relay_feerate())
@@ -132,8 +140,8 @@ impl State {
 
     pub fn mine_from_mempool(&mut self) {
         let feerate = self.get_mining_feerate();
-        self.chain
-            .mine_block(self.mempool.take_block_transactions(self.policy, feerate));
+        let candidates = self.mempool.take_block_transactions(self.policy, feerate);
+        self.chain.mine_block(candidates, feerate);
     }
 
     pub fn mine_transactions(&mut self, transactions: &[Transaction]) -> Result<(), Rejection> {
@@ -151,7 +159,7 @@ impl State {
         candidates
             .iter()
             .for_each(|candidate| self.record_acceptance(candidate.txid));
-        self.chain.mine_block(candidates);
+        self.chain.mine_block(candidates, self.get_mining_feerate());
         self.rebuild_mempool(Vec::new());
         Ok(())
     }

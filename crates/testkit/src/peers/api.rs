@@ -188,6 +188,8 @@ pub enum CommitmentChoice {
     RandomRevoked,
     /// The one that was the latest at [`Misbehavior::SaveCommitment`].
     Saved,
+    /// The first that was revoked.
+    OldestRevoked,
 }
 
 /// A scripted deviation from the protocol.

@@ -52,6 +52,7 @@ impl ClusterKeys {
             .map(|_| IdentityKey::generate(&mut rng))
             .collect();
         let roster = Roster {
+            checkpoint: None,
             forbids_merged_steps: false,
             chain_hash: ChainHash::REGTEST.to_bytes(),
             threshold,

@@ -56,6 +56,7 @@ impl Fixture {
         let voters = devices.iter().map(IdentityKey::public_identity).collect();
         let manifest = Manifest {
             roster: Roster {
+                checkpoint: None,
                 forbids_merged_steps: false,
                 chain_hash: [0; 32],
                 threshold,

@@ -67,6 +67,18 @@ pub struct StatusReport {
     /// How far this host's clock is ahead of the voters' median.
     pub host_clock_offset_s: i64,
     pub voters: Vec<VoterRow>,
+    /// Present if the roster allows light voters.
+    pub proof_of_work: Option<ProofOfWorkExposure>,
+}
+
+/// What depends on the light voters' assumption.
+#[derive(Serialize)]
+pub struct ProofOfWorkExposure {
+    pub assumption: &'static str,
+    /// Our balance in open channels, the wallet and the fee reserve; `None` without K answers.
+    pub funds_sat: Option<u64>,
+    /// The voters that answered as light.
+    pub light_voters: Vec<Name>,
 }
 
 #[derive(Serialize)]
@@ -230,7 +242,21 @@ impl StatusReport {
                 })
             }
         };
+        let is_light = |result: &Option<anyhow::Result<VoterAnswer>>| matches!(result, Some(Ok(answer)) if answer.status.ledger_needs.is_light);
+        let proof_of_work = (cluster.manifest().roster.checkpoint).map(|_| ProofOfWorkExposure {
+            assumption: lnquorum_protocol::Checkpoint::ASSUMPTION,
+            funds_sat: select(|VoterAnswer { overview, .. }| {
+                Some((overview.channels.balance_sat).saturating_add(overview.account_balance_sat))
+            })
+            .filter(|_| has_k_answers),
+            light_voters: Vec::from_iter(
+                ((0..).zip(&results))
+                    .filter(|(_, result)| is_light(result))
+                    .map(|(index, _)| get_name(index)),
+            ),
+        });
         Self {
+            proof_of_work,
             node_id,
             fingerprint,
             // The node also hears the voters that dial out.

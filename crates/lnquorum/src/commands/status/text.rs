@@ -139,6 +139,16 @@ impl Display for StatusReport {
                 format_optional(block_count)
             )?;
         }
+        if let Some(exposure) = &self.proof_of_work {
+            let names = Vec::from_iter(exposure.light_voters.iter().map(ToString::to_string));
+            writeln!(
+                output,
+                "Light voters  {}; {} sat in channels, the wallet and the fee reserve depend on proof of work:\n              {}",
+                format_optional((!names.is_empty()).then(|| names.join(", "))),
+                format_optional(exposure.funds_sat),
+                exposure.assumption
+            )?;
+        }
         writeln!(output, "Fingerprint   {}", self.fingerprint)?;
         if let Some(node_id) = &self.node_id {
             writeln!(output, "Node id       {node_id}")?;
@@ -206,7 +216,9 @@ impl StatusReport {
         let stale_voters =
             (self.voters.iter()).filter(|voter| voter.is_voting() && voter.is_ledger_stale);
         notes.extend(stale_voters.map(|VoterRow { name, .. }| {
-            format!("{name} has a STALE ledger view, and is not counted as healthy; check its bitcoind and its log")
+            let is_light = (self.proof_of_work.iter()).any(|exposure| exposure.light_voters.contains(name));
+            let source = if is_light { "the watchtowers" } else { "its bitcoind" };
+            format!("{name} has a STALE ledger view, and is not counted as healthy; check {source} and its log")
         }));
         let skewed_voters = self.voters.iter().filter(|voter| voter.has_wrong_clock());
         notes.extend(skewed_voters.map(|VoterRow { name, .. }| {

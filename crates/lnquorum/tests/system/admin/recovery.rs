@@ -1,6 +1,8 @@
 //! Recovery with three devices. The account of the destination uses only the test's own amounts
 //! and the ledger's record of fees.
 
+mod light_devices;
+
 use std::path::PathBuf;
 
 use bitcoin::{Network, ScriptBuf, Transaction};
@@ -8,7 +10,7 @@ use lnquorum_protocol::{
     Act, Cluster, Context, Missing, Progress, Reply, Request, Response, Slot, Voter,
 };
 use lnquorum_setup::{CoordinatorDirectory, ProposalFile, VoterDirectory};
-use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::cluster::{ClusterOptions, Process};
 use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, CommitmentChoice, HtlcChange, Resolution,
 };
@@ -36,7 +38,11 @@ impl RecoveryTest {
     /// Runs forwards while voters are paused in turn, and then while the last two of `devices` are
     /// down, so that only the first has the latest states.
     async fn start(devices: [u8; 3]) -> Self {
-        let scenario = Scenario::start(|_| {}).await;
+        Self::start_with(devices, |_| {}).await
+    }
+
+    async fn start_with(devices: [u8; 3], configure: fn(&mut ClusterOptions)) -> Self {
+        let scenario = Scenario::start(configure).await;
         let mut test = Self {
             directory: scenario.cluster.directory().into(),
             scenario,
@@ -307,14 +313,11 @@ impl RecoveryTest {
         assert_eq!(ledger.get_balance(wallet_script).await.unwrap().to_sat(), 0);
     }
 
-    /// The first peer broadcasts a commitment whose secret only one device has.
-    async fn punish_first_peer(&mut self) -> u64 {
+    /// The first peer broadcasts a revoked commitment. Only one device has the newest one's secret.
+    async fn punish_first_peer(&mut self, choice: CommitmentChoice) -> u64 {
         let scenario = &self.scenario;
         scenario
-            .send_action(
-                scenario.first,
-                ChannelAction::Broadcast(CommitmentChoice::NewestRevoked),
-            )
+            .send_action(scenario.first, ChannelAction::Broadcast(choice))
             .await;
         let breach = scenario.confirm_closing(scenario.first).await;
         for value_sat in list_claimable_values_sat(&breach) {
@@ -477,7 +480,9 @@ async fn peers_close_and_a_breach_is_punished_without_a_force_close() {
     assert!(!declined.status.success() && !test.directory.join("plan").exists());
 
     test.start_tool(false);
-    let penalty_sat = test.punish_first_peer().await;
+    let penalty_sat = test
+        .punish_first_peer(CommitmentChoice::NewestRevoked)
+        .await;
     let closing = test.close_as_second_peer().await;
     test.time_out_forwards(&closing).await;
     test.wait_for_tool().await;

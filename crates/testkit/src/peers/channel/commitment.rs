@@ -301,7 +301,7 @@ impl PeerChannel {
         Ok(())
     }
 
-    /// Keeps the newest revoked commitment, and a uniform sample of all (reservoir sampling).
+    /// Keeps the oldest and the newest revoked commitment, and a uniform sample of all (reservoir sampling).
     fn keep_revoked_commitment(&mut self, commitment: Arc<LocalCommitment>) {
         let old = &mut self.old_commitments;
         old.revoked_count += 1;
@@ -309,6 +309,8 @@ impl PeerChannel {
         if u64::from(u32::from_le_bytes([a, b, c, d])) % old.revoked_count == 0 {
             old.random_revoked = Some(Arc::clone(&commitment));
         }
+        old.oldest_revoked
+            .get_or_insert_with(|| Arc::clone(&commitment));
         old.newest_revoked = Some(commitment);
     }
 }

@@ -117,6 +117,7 @@ struct OldCommitments {
     unrevoked: Option<Arc<LocalCommitment>>,
     newest_revoked: Option<Arc<LocalCommitment>>,
     random_revoked: Option<Arc<LocalCommitment>>,
+    oldest_revoked: Option<Arc<LocalCommitment>>,
     saved: Option<Arc<LocalCommitment>>,
     revoked_count: u64,
 }

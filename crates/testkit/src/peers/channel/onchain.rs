@@ -118,6 +118,7 @@ impl PeerChannel {
             CommitmentChoice::OldestUnrevoked => Some(oldest_unrevoked),
             CommitmentChoice::NewestRevoked => old.newest_revoked.as_ref(),
             CommitmentChoice::RandomRevoked => old.random_revoked.as_ref(),
+            CommitmentChoice::OldestRevoked => old.oldest_revoked.as_ref(),
             CommitmentChoice::Saved => old.saved.as_ref(),
         };
         let (local, (remote_signature, remote_nonce)) = selected
@@ -153,6 +154,7 @@ impl PeerChannel {
             &old.unrevoked,
             &old.newest_revoked,
             &old.random_revoked,
+            &old.oldest_revoked,
             &old.saved,
         ];
         let local_candidates = old_commitments

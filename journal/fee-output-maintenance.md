@@ -34,13 +34,13 @@ changes the plan, which retires an output, which costs a fee. Instead the missin
 had only what the rounding left. With the default deposit, one output of 512,000 sat is not created.
 
 **The daily limit is at least 10,000 sat, and uses the highest total of its window.** With 1% of the current balance alone, a withdrawal cannot finish: the last output of 8,000 sat
-allows 80 sat, and its collection has 111 vB. The limit is kept in memory. Only the operator restarts a watchtower, so a file, with its format and its failures, would bound nothing that an attacker controls.
+allows 80 sat, and its collection has 111 vB. The limit was first kept in memory, because only the operator restarts a watchtower. But a supervisor restarts one after any crash, so it now shares the file of the daily fees.
 
 **Devices do not check that a collected output is retired.** The same key can spend any fee output on a claim, so the check would not reduce what a stolen watchtower key can waste,
 and it would make signing depend on each device's copy of one slot.
 
 **A voter needs no proof of a spend to end a budget.** The design had the client name the spend. The ledger index already records the spends of the accounts' outputs, and only of outputs that
-existed, so it now keeps them for 16,384 blocks instead of 288. A voter that has rebuilt its index lacks older ones. If more than K-1 do, the request stays in the state, and binds nothing.
+existed, so it now keeps them for 16,384 blocks instead of 288. A voter that has rebuilt its index lacks older ones. It ends an admitted request 100 blocks after that rebuild; see [the check](fee-outputs-review.md).
 
 ## Wrong guesses
 

@@ -50,12 +50,14 @@ All by reading, unless the verdict names a test.
 | M1 | collect change that an HTLC transaction needs, after a restart | It waits for the history of each paid channel. |
 | M2 | retire a needed output, through a pending step, a distant expiry or a void table step | A void step can only be the admission, so the request still conflicts. |
 
-Lesser finds, none reproduced:
+Lesser finds, which were reproduced and fixed later:
 
-- A watchtower counts M1's limit in memory, so a restart resets it.
-- A sweep takes the least slack of all forwards with its payment hash. A hostile node can so end that sweep's guarantee at the usual deadline, which is 17 blocks after the outgoing expiry.
-- A watchtower reads a closing channel's budgets once. An HTLC from before the upgrade whose outgoing budget is admitted later gets only the pool and the wallet, until that watchtower restarts.
-- A process that rebuilds its ledger index forgets the spends of fee outputs. If three voters do, or the node does, those requests never end, and a state holds at most 2,048.
+| Find | Fix |
+|---|---|
+| A watchtower counted M1's limit in memory, so a restart reset it. | The file of the daily fees has it. Each fee is now written before its broadcast, and a failed write stops the pool, the wallet and maintenance, but no budget. Paying anyway would exceed the limit after a restart; reserving fees in advance would charge each restart for them. |
+| A sweep took the least slack of all forwards with its payment hash, so a hostile node could end its guarantee at the usual deadline. | Each forward counts until its own deadline. |
+| A watchtower read a closing channel's budgets once, and missed an outgoing budget that was admitted later, as after an upgrade. | It also takes its sources' later certified states. No such budget can end off chain either, because that needs voters without the close. |
+| A process that rebuilt its ledger index forgot the spends of fee outputs, so their requests never ended. | An unknown output of an admitted request counts as spent at the rebuild. An unadmitted one may be a future output, so its request still stays, among at most 2,048 in a state. |
 
 ## Changed tests
 

@@ -53,7 +53,7 @@ def check_cluster(record: Record, report: Report) -> None:
     for event in events["audit"]:
         is_clean = event["status"] == 0 and not json.loads(event["stdout"])["findings"]
         require("P1 P2 the audit with K-1 colluders finds nothing", is_clean, event["stdout"][:500], event["stderr"])
-    # A watchtower continues without the files that it can rebuild (docs/operations.md#a-damaged-file).
+    # A watchtower continues, and pays only from budgets (docs/on-chain.md#the-pool-and-the-wallet).
     for event in (event for event in events["disk_failure"] if not event["name"].startswith("watchtower")):
         require("a failed write or sync stops the process with an error", (event["status"] or 0) > 0, event)
     require("no process exits by itself", not events["unexpected_exit"], events["unexpected_exit"])

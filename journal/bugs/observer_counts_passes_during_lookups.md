@@ -9,5 +9,6 @@ so three came within 130 ms, before the look-up of the closed channel that had t
 A first version only skipped the faster passes, so a second of look-ups still counted as three; see `watchtower_is_settled_two_periodic_passes_after_its_last_lookup`.
 
 **Left.** A watchtower does not report its pending look-ups. If none finishes for two poll intervals, or they last over ten seconds, the wait still ends early.
+That failed the test once more, so it now waits for the anchor spend and the claim themselves.
 
 **Rejected.** A watchtower could report no pass while a look-up is pending. One slow rescan would then make the node refuse all new HTLCs.

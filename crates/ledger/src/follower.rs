@@ -458,6 +458,12 @@ impl LedgerView for Follower {
         })
     }
 
+    fn get_account_scan_depth(&self) -> Option<u32> {
+        self.get_height()?;
+        let state = self.shared.state.read();
+        Some(state.get_depth(state.wallet_scan_height?))
+    }
+
     fn get_balance_sat(&self, script: &Script) -> u64 {
         let balances_sat = &self.shared.state.read().index.balances_sat;
         (self.shared.config.find_script(script))

@@ -1,6 +1,8 @@
-//! What this process has paid from the pool and the wallet for anchor spends and HTLC transactions.
+//! What this process has paid from the pool and the wallet for anchor spends, HTLC transactions and
+//! maintenance.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +12,8 @@ use lnquorum_protocol::{Allowance, Slot};
 use parking_lot::Mutex;
 
 use crate::OnChainError;
+use crate::daily_fees_file::DailyFeesFile;
+use crate::maintenance::MaintenanceFees;
 
 const DAY_BLOCKS: u32 = 144;
 
@@ -27,11 +31,17 @@ pub(super) struct Expense {
 /// The channel, the contested outpoint and the payer of a transaction.
 type ExpenseKey = (Slot, OutPoint, FeeSource);
 
-/// The height and the highest fee of each transaction of the last [`DAY_BLOCKS`].
+/// The fees that count against this process's limits.
 #[derive(Default)]
-pub(super) struct DailyFees(Mutex<BTreeMap<ExpenseKey, (u32, u64)>>);
+pub(super) struct DailyFees {
+    /// The height and the highest fee of each claim of the last [`DAY_BLOCKS`].
+    claims: Mutex<BTreeMap<ExpenseKey, (u32, u64)>>,
+    pub maintenance: Mutex<MaintenanceFees>,
+    /// Only a watchtower with a data directory has one.
+    file: tokio::sync::Mutex<Option<DailyFeesFile>>,
+}
 
-/// The stored form of [`DailyFees`].
+/// The stored form of [`DailyFees::claims`].
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct DailyFeesSnapshot {
     entries: Vec<StoredEntry>,
@@ -64,8 +74,27 @@ impl Expense {
 }
 
 impl DailyFees {
-    pub fn build_snapshot(&self) -> DailyFeesSnapshot {
-        let entries = self.0.lock();
+    /// Restores the fees from the file in `data_directory`, which keeps them from now on.
+    pub async fn open_file(&self, data_directory: &Path) {
+        let file = DailyFeesFile::open_file(data_directory);
+        let (claims, maintenance) = file.get_stored_fees().clone();
+        self.restore_snapshot(claims);
+        *self.maintenance.lock() = maintenance;
+        *self.file.lock().await = Some(file);
+    }
+
+    /// Makes all recorded fees durable. A transaction is broadcast only afterwards, because a restart
+    /// would otherwise forget its fee. Concurrent callers share a write.
+    pub async fn store_fees(&self) -> Result<(), OnChainError> {
+        let Some(file) = &mut *self.file.lock().await else {
+            return Ok(());
+        };
+        let fees = (self.build_snapshot(), self.maintenance.lock().clone());
+        file.store_fees(fees).await
+    }
+
+    fn build_snapshot(&self) -> DailyFeesSnapshot {
+        let entries = self.claims.lock();
         let entries = (entries.iter()).map(|(&(slot, contested, source), &value)| {
             (slot, Consensus(contested), source, value)
         });
@@ -75,8 +104,8 @@ impl DailyFees {
         }
     }
 
-    pub fn restore_snapshot(&self, snapshot: DailyFeesSnapshot) {
-        *self.0.lock() = (snapshot.entries.into_iter())
+    fn restore_snapshot(&self, snapshot: DailyFeesSnapshot) {
+        *self.claims.lock() = (snapshot.entries.into_iter())
             .filter(|(_, _, source, _)| *source != FeeSource::Share)
             .map(|(slot, contested, source, value)| ((slot, contested.0, source), value))
             .collect();
@@ -84,7 +113,7 @@ impl DailyFees {
 
     /// Records `expense` if the total stays within `limit_sat`. Returns what it adds to its earlier versions.
     pub fn charge_expense(&self, expense: &Expense, limit_sat: u64) -> Result<u64, OnChainError> {
-        let (mut entries, key) = (self.0.lock(), expense.get_key());
+        let (mut entries, key) = (self.claims.lock(), expense.get_key());
         entries.retain(|_, (height, _)| *height + DAY_BLOCKS > expense.height);
         let previous_sat = entries.get(&key).map_or(0, |(_, fee_sat)| *fee_sat);
         let increase_sat = expense.fee_sat.saturating_sub(previous_sat);
@@ -98,7 +127,7 @@ impl DailyFees {
 
     /// Reverts the `increase_sat` of [`Self::charge_expense`] for a transaction that was not broadcast.
     pub fn refund_expense(&self, expense: &Expense, increase_sat: u64) {
-        if let Some((_, fee_sat)) = self.0.lock().get_mut(&expense.get_key()) {
+        if let Some((_, fee_sat)) = self.claims.lock().get_mut(&expense.get_key()) {
             *fee_sat = fee_sat.saturating_sub(increase_sat);
         }
     }

@@ -157,6 +157,12 @@ pub trait LedgerView: Send + Sync {
         self.get_spend(outpoint).map(|spend| spend.depth)
     }
 
+    /// Returns the depth of the block from which the view has every output of the tracked scripts. So an
+    /// unknown one that once existed has a spend at least that deep, or one that the view has forgotten.
+    fn get_account_scan_depth(&self) -> Option<u32> {
+        None
+    }
+
     /// Returns the total of the confirmed, unspent outputs that pay `script`, or 0 if the view does
     /// not track that script.
     fn get_balance_sat(&self, _script: &Script) -> u64 {

@@ -1,5 +1,5 @@
-//! The work after each block: publishes the plan of the fee outputs, retires outputs, and requests
-//! budgets for the HTLCs that an upgrade has left without any.
+//! The work after each block: publishes the plan of the fee outputs, retires outputs, requests budgets
+//! for the HTLCs that an upgrade has left without any, and drops their expired allowances.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use futures::StreamExt;
 use lnquorum_protocol::fee_outputs::FeeOutputPlan;
 use lnquorum_protocol::spend::WalletInput;
 use lnquorum_protocol::{
-    Budget, BudgetPurpose, FeeOutput, MAX_BUDGET_COUNT, MAX_RETIREMENT_OUTPUT_COUNT, Operation,
-    PAYMENT_SLOT, Slot, SlotState, Source, needs_budget,
+    AllowanceUpdate, Budget, BudgetPurpose, FeeOutput, MAX_BUDGET_COUNT,
+    MAX_RETIREMENT_OUTPUT_COUNT, Operation, PAYMENT_SLOT, Slot, SlotState, Source, needs_budget,
 };
 use tokio::task::consume_budget;
 use tokio::time::sleep;
@@ -29,6 +29,8 @@ const MAX_STEP_RETIREMENT_COUNT: usize = 64;
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
 /// No voter admits a budget that expires beyond this multiple of its `max_expiry_distance_blocks`.
 const CONFLICT_DISTANCE_FACTOR: u32 = 3;
+/// How long after its expiry an allowance stays. A voter votes for its removal only from that expiry on.
+const ALLOWANCE_RETENTION_BLOCKS: u32 = 144;
 
 /// The ledger's height and the settings version.
 type PassVersion = (u32, u32);
@@ -194,7 +196,7 @@ impl Client {
         }
         let (mut driver, state) = StepDriver::prepare_own_step(self, slot).await?;
         let mut proposed = ProposedRequests::new(self, &state);
-        let (operations, retirement_count) = self.with_index(|index| {
+        let (mut operations, retirement_count) = self.with_index(|index| {
             let outputs = Vec::from_iter(index.allocator.inventory.iter_outputs().map(build_input));
             let previous = state.fee_output_plan.clone().unwrap_or_default();
             // Every reader scales the published plan, or the default, in this way.
@@ -215,6 +217,7 @@ impl Client {
                 .extend((plan != scaled).then(|| Operation::PublishFeeOutputPlan(Arc::new(plan))));
             (operations, retirement_count)
         })?;
+        operations.extend(build_allowance_removal(&state, height));
         if !operations.is_empty() {
             driver.run_own_step(operations).await?;
         }
@@ -274,6 +277,18 @@ impl Client {
                     validation_context.is_budget_resolved(state, budget)
                 }))
     }
+}
+
+/// Returns the operation that drops the expired allowances of an earlier format from `state`, if it has any.
+fn build_allowance_removal(state: &SlotState, height: u32) -> Option<Operation> {
+    let min_height = height.saturating_sub(ALLOWANCE_RETENTION_BLOCKS);
+    let min_expiry = (state.payments.allowances.as_ref()?.allowances).get_min_expiry();
+    (min_expiry < min_height.into()).then(|| {
+        Operation::UpdateAllowances(Box::new(AllowanceUpdate {
+            min_height,
+            ..AllowanceUpdate::default()
+        }))
+    })
 }
 
 /// Groups the free `outputs` that exceed `plan`, and those of `resolved` that are still bound, into

@@ -1,9 +1,7 @@
 //! Admits and ends budgets: in the caller's steps, and otherwise in steps of the client's own.
 
 use lnquorum_channel::Side;
-use lnquorum_protocol::{
-    Budget, BudgetVotes, Channel, END_DEPTH, Operation, Slot, SlotState, Stage,
-};
+use lnquorum_protocol::{Budget, BudgetVotes, Channel, Operation, Slot, SlotState, Stage};
 use tokio::time::{Instant, sleep_until};
 
 use super::BudgetIndex;
@@ -121,7 +119,7 @@ impl Client {
                 missing.map(|item| ledger.get_account_spend_depth(&item).into_found()),
             );
             let frees_nothing = depths.len() == budget.outputs.len();
-            let can_end = (frees_nothing && depths.iter().all(|depth| *depth >= Some(END_DEPTH)))
+            let can_end = (frees_nothing && budget.has_final_spends(ledger.as_ref()))
                 || (is_obsolete && !self.has_paid_close_request(state, budget));
             let can_admit = !budget.is_admitted
                 && !is_obsolete

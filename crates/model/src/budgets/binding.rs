@@ -194,6 +194,12 @@ impl Model for Config {
         }
         let may_pay = !state.has_ended
             && (self.is_admitted(&state, 0) || self.has_mutation(Mutation::UnadmittedFee));
+        // A voter ends an admitted request whose output its view lacks. One that has seen the output lacks
+        // it only after its spend, but the view of any other may precede its creation.
+        let lacks_output = |voter: &Voter| !voter.has_signed[0];
+        let may_end_unknown_output = count_voters(&state.voters, lacks_output) >= HONEST_QUORUM
+            && (self.is_admitted(&state, 0)
+                || !state.is_created && self.has_mutation(Mutation::EndOfAbsentOutput));
         let changes = [
             (
                 true,
@@ -203,7 +209,7 @@ impl Model for Config {
                 },
             ),
             (
-                !state.is_created && self.has_mutation(Mutation::EndOfAbsentOutput),
+                may_end_unknown_output,
                 State {
                     has_early_end_statements: true,
                     ..state

@@ -15,7 +15,8 @@ use bitcoin::{OutPoint, Transaction};
 use lnquorum_protocol::ledger::{ConfirmedSpend, LedgerView};
 use lnquorum_protocol::spend::{Account, WalletInput};
 use lnquorum_protocol::{
-    Budget, BudgetId, BudgetPurpose, Cluster, Limits, LiveHtlc, Operation, SlotState, Ticket,
+    Backing, Budget, BudgetId, BudgetPurpose, Cluster, Limits, LiveHtlc, Operation, SlotState,
+    Ticket,
 };
 
 use self::planner::BudgetOutputs;
@@ -94,16 +95,33 @@ impl Pass<'_> {
             }
         }
         let Some((close, record)) =
-            (self.cache.recorded_close.as_ref()).zip(scheduler.get_record(slot))
+            (self.cache.recorded_close.as_mut()).zip(scheduler.get_record(slot))
         else {
             return ChannelBudgets::EMPTY;
         };
+        // A source can admit a budget after the record of the close, as for a forward from before an upgrade.
+        for offered in record.list_offered_htlcs() {
+            if let Backing::Forward(source) = offered.backing
+                && let Some(source_record) = scheduler.get_record(source.slot)
+            {
+                close.merge_source_state(source_record.state);
+            }
+        }
         let budgets = close.list_budgets(&record.state, &scheduler.follower, limits);
         ChannelBudgets::locate_outputs(&budgets, commitment, cluster, &scheduler.follower, limits)
     }
 }
 
 impl RecordedClose {
+    /// Keeps the later of two certified states of a source.
+    fn merge_source_state(&mut self, state: Arc<SlotState>) {
+        match (self.source_states.iter_mut()).find(|known| known.slot == state.slot) {
+            Some(known) if known.sequence < state.sequence => *known = state,
+            Some(_) => {}
+            None => self.source_states.push(state),
+        }
+    }
+
     /// Adds the admissions in the pending steps of `record` that have an update quorum's statements.
     fn add_pending_admissions(&mut self, record: &ChannelRecord, cluster: &Cluster) {
         for operation in record.list_pending_operations() {

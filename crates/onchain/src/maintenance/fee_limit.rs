@@ -4,6 +4,8 @@
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::borsh_adapter::Consensus;
 
 const WINDOW_BLOCK_COUNT: u32 = 144;
 /// The limit is the fee outputs' total divided by this.
@@ -11,13 +13,14 @@ const TOTAL_DIVISOR: u64 = 100;
 /// The least limit. Without it, the last outputs of a withdrawn reserve could not be collected.
 const MIN_LIMIT_SAT: u64 = 10_000;
 
-/// The fees of this process's transactions.
-#[derive(Default)]
-pub(super) struct MaintenanceFees(Vec<Charge>);
+/// The fees of this watchtower's transactions.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MaintenanceFees(Vec<Charge>);
 
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Charge {
     height: u32,
-    inputs: BTreeSet<OutPoint>,
+    inputs: Vec<Consensus<OutPoint>>,
     fee_sat: u64,
     /// The total at `height`. A collection lowers it, which must not exhaust the limit.
     total_sat: u64,
@@ -36,7 +39,8 @@ impl MaintenanceFees {
         (self.0).retain(|charge| height.saturating_sub(charge.height) < WINDOW_BLOCK_COUNT);
         let totals_sat = self.0.iter().map(|charge| charge.total_sat);
         let limit_sat = (totals_sat.fold(total_sat, u64::max) / TOTAL_DIVISOR).max(MIN_LIMIT_SAT);
-        let paid = (self.0.iter()).filter(|charge| !charge.inputs.iter().any(&is_unspent));
+        let paid =
+            (self.0.iter()).filter(|charge| !charge.inputs.iter().any(|input| is_unspent(input)));
         limit_sat.saturating_sub(paid.map(|charge| charge.fee_sat).sum())
     }
 
@@ -48,10 +52,11 @@ impl MaintenanceFees {
         fee_sat: u64,
         total_sat: u64,
     ) {
-        self.0.retain(|charge| charge.inputs.is_disjoint(&inputs));
+        self.0
+            .retain(|charge| !charge.inputs.iter().any(|input| inputs.contains(&input.0)));
         self.0.push(Charge {
             height,
-            inputs,
+            inputs: inputs.into_iter().map(Consensus).collect(),
             fee_sat,
             total_sat,
         });

@@ -14,7 +14,7 @@ use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use lnquorum_ledger::{LedgerView, MempoolEntry};
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest};
 
-use self::fee_limit::MaintenanceFees;
+pub(super) use self::fee_limit::MaintenanceFees;
 use self::planner::{FeeTerms, plan_maintenance};
 pub(super) use self::view::ReserveRecords;
 use self::view::ReserveView;
@@ -30,7 +30,6 @@ const MAX_ESTIMATE_FACTOR: u64 = 2;
 /// Sends and replaces maintenance transactions.
 pub(super) struct Maintainer<'a> {
     scheduler: &'a Scheduler,
-    fees: MaintenanceFees,
 }
 
 /// The spends of the reserve's outputs in the mempool.
@@ -44,12 +43,11 @@ struct MempoolSpends {
 
 impl<'a> Maintainer<'a> {
     pub fn new(scheduler: &'a Scheduler) -> Self {
-        let fees = MaintenanceFees::default();
-        Self { scheduler, fees }
+        Self { scheduler }
     }
 
     /// Broadcasts the transaction that `records` require, or replaces one that has missed a block.
-    pub async fn maintain_outputs(&mut self, records: &ReserveRecords) -> Result<(), OnChainError> {
+    pub async fn maintain_outputs(&self, records: &ReserveRecords) -> Result<(), OnChainError> {
         let (backend, follower) = (&self.scheduler.backend, &self.scheduler.follower);
         let (rpc, limits) = (follower.get_rpc(), backend.get_limits());
         let Some(height) = follower.get_height() else {
@@ -61,10 +59,12 @@ impl<'a> Maintainer<'a> {
         };
         let is_unspent = |outpoint: &OutPoint| follower.get_unspent_output(outpoint).is_found();
         let total_sat = limits.fee_reserve_sat.max(view.sum_split_sat());
+        let daily_fees = &self.scheduler.wallet.daily_fees;
         let mut terms = FeeTerms {
             feerate: FeeRate::BROADCAST_MIN,
             replaced_fee_sat: None,
-            max_fee_sat: (self.fees).compute_available_sat(height, total_sat, is_unspent),
+            max_fee_sat: (daily_fees.maintenance.lock())
+                .compute_available_sat(height, total_sat, is_unspent),
         };
         // Usually there is nothing to do at any feerate, which needs no call.
         if plan_maintenance(&view, &terms, &limits).is_none() {
@@ -95,6 +95,9 @@ impl<'a> Maintainer<'a> {
         }
         let pool_inputs = request.wallet_inputs.clone();
         let transaction = backend.sign_spend(request).await?;
+        // The fee counts once the inputs are spent, whatever becomes of this process or its broadcast.
+        (daily_fees.maintenance.lock()).record_fee(height, inputs.clone(), fee_sat, total_sat);
+        daily_fees.store_fees().await?;
         let current = self.read_mempool_spends(&view).await?;
         // It leases nothing itself, so that no claim waits for a maintenance that the ledger rejects.
         if (self.scheduler.wallet.get_coins(Account::FeeReserve)).is_any_leased(&pool_inputs)
@@ -103,8 +106,6 @@ impl<'a> Maintainer<'a> {
         {
             return Ok(());
         }
-        // A broadcast without an answer may have succeeded.
-        self.fees.record_fee(height, inputs, fee_sat, total_sat);
         let spend = TrackedSpend::for_announcement(transaction.clone(), ConflictPolicy::Yield);
         let replaced_txid = spends.maintenance.map(|(txid, _)| txid);
         (self

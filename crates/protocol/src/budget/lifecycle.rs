@@ -4,8 +4,8 @@ use bitcoin::OutPoint;
 use lnquorum_channel::Side;
 
 use super::{Budget, BudgetPurpose};
-use crate::ledger::LedgerView;
-use crate::{Channel, HtlcRouting, Limits, SlotState, ValidationContext};
+use crate::ledger::{LedgerView, Lookup};
+use crate::{Channel, END_DEPTH, HtlcRouting, Limits, SlotState, ValidationContext};
 
 impl Channel {
     /// Tells whether the incoming HTLC `htlc_id` is finished, or can never get a route.
@@ -28,6 +28,18 @@ impl Budget {
             }
             BudgetPurpose::Retirement => false,
         }
+    }
+
+    /// Tells whether each output has a spend at [`END_DEPTH`]. A view that is rebuilt lacks the earlier
+    /// spends. Only an admission shows that such an output has existed, so that it cannot confirm later.
+    pub fn has_final_spends(&self, ledger: &dyn LedgerView) -> bool {
+        self.outputs.iter().all(|output| {
+            let depth = match ledger.get_account_spend_depth(&output.outpoint) {
+                Lookup::Unknown if self.is_admitted => ledger.get_account_scan_depth(),
+                lookup => lookup.into_found(),
+            };
+            depth >= Some(END_DEPTH)
+        })
     }
 
     /// Tells whether, at `confirmation_depth`, the incoming HTLC has expired, or it or the budget's HTLC is

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Route, SetEntry, Slot, Source, Ticket};
+use crate::{SetEntry, Slot, Source, Ticket};
 
 /// Gives the outgoing share of an incoming HTLC's allowances to one ticket. Each route needs its own
 /// confirmed assignment, because the close for an earlier route may have spent that share.
@@ -14,17 +14,6 @@ pub struct ShareAssignment {
     pub slot: Slot,
     /// The forward's ticket in that channel.
     pub ticket: Ticket,
-}
-
-impl ShareAssignment {
-    /// Returns the assignment for `route` of the incoming HTLC `htlc_id` of `slot`.
-    pub fn from_route(slot: Slot, htlc_id: u64, route: Route) -> Self {
-        Self {
-            source: Source { slot, htlc_id },
-            slot: route.slot,
-            ticket: route.ticket,
-        }
-    }
 }
 
 impl SetEntry for ShareAssignment {

@@ -42,7 +42,7 @@ impl AllowanceTable {
     }
 
     /// Returns the assignment of `source`.
-    pub fn find_assignment(&self, source: Source) -> Option<ShareAssignment> {
+    fn find_assignment(&self, source: Source) -> Option<ShareAssignment> {
         let leaf = self.backing.as_ref()?.assignments.get_leaf(source.slot);
         let index = leaf.binary_search_by_key(&source, |assignment| assignment.source);
         Some(leaf[index.ok()?])

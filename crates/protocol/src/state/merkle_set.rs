@@ -67,6 +67,11 @@ impl<T: SetEntry> MerkleSet<T> {
         self.0.get_totals().amount_msat
     }
 
+    /// Returns the earliest expiry of an entry, or `u64::MAX` without any.
+    pub fn get_min_expiry(&self) -> u64 {
+        self.0.get_totals().min_expiry
+    }
+
     /// Returns the root of the Merkle tree.
     pub fn get_digest(&self) -> Digest {
         self.0.get_digest()

@@ -16,8 +16,8 @@ use crate::spend::{Account, WalletInput};
 use crate::transition::require_evidence;
 use crate::{
     AdmissionStatement, Budget, BudgetId, BudgetQuery, BudgetVerdict, BudgetVerdicts, CloseRecord,
-    CloseRequest, END_DEPTH, EndStatement, FeeOutput, MAX_BUDGET_COUNT, MAX_TIP_AGE_S, Missing,
-    Operation, Refusal, Response, Rule, Slot, SlotState, Step, Transition, ValidationContext, Vote,
+    CloseRequest, EndStatement, FeeOutput, MAX_BUDGET_COUNT, MAX_TIP_AGE_S, Missing, Operation,
+    Refusal, Response, Rule, Slot, SlotState, Step, Transition, ValidationContext, Vote,
     check_funding,
 };
 
@@ -144,14 +144,7 @@ impl Voter {
         context: &Context,
     ) -> Result<Digest, Refusal> {
         let budget = get_budget(state, id)?;
-        let is_spent = budget.outputs.iter().all(|output| {
-            (context
-                .ledger
-                .get_account_spend_depth(&output.outpoint)
-                .into_found())
-                >= Some(END_DEPTH)
-        });
-        if !is_spent {
+        if !budget.has_final_spends(context.ledger) {
             let paid_slot = budget.get_paid_slot(state.slot).ok_or(Missing::Ledger)?;
             let paid = self.with_validation_context(context, |validation_context| {
                 validation_context.get_state(paid_slot)
@@ -216,7 +209,7 @@ fn get_budget(state: &SlotState, id: BudgetId) -> Result<&Budget, Refusal> {
     })
 }
 
-/// Returns the height of a view whose tip is recent, so that it has every spend at [`END_DEPTH`].
+/// Returns the height of a view whose tip is recent, so that it has every spend at [`crate::END_DEPTH`].
 fn get_current_height(validation_context: &ValidationContext) -> Result<u32, Missing> {
     let ledger = validation_context.ledger;
     (ledger.get_tip_time_s())

@@ -797,4 +797,5 @@ async fn added_script_is_scanned_and_keeps_the_stored_spends() {
             .into_found(),
         Some(1_000)
     );
+    assert_eq!(follower.get_account_scan_depth(), Some(1_001));
 }

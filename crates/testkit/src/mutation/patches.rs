@@ -225,10 +225,10 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // A voter signs an end after one confirmation, or for an output that does not exist yet.
     (
-        "crates/protocol/src/voter/budgets.rs",
+        "crates/protocol/src/budget/lifecycle.rs",
         ">= Some(END_DEPTH)",
         r#">= Some(if crate::is_mutated("budget_end_after_one_block") { 1 } else { END_DEPTH })
-                || (crate::is_mutated("budget_end_of_absent_output") && !context.ledger.get_unspent_output(&output.outpoint).is_found())"#,
+                || (crate::is_mutated("budget_end_of_absent_output") && !ledger.get_unspent_output(&output.outpoint).is_found())"#,
     ),
     // A voter signs the retirement of a needed output.
     (

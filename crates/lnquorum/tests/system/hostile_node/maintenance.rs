@@ -240,6 +240,8 @@ fn node_that_keeps_retiring_all_outputs_wastes_a_hundredth_a_day() {
     // retirements. The last round follows one that has reached the limit. All fit into 144 blocks.
     for _ in 0..20 {
         let is_last_round = compute_fee_sat(testbed) >= limit_sat - 1_000;
+        // The limit outlasts a restart.
+        testbed.cluster.restart(Process::Watchtower).unwrap();
         let outputs = testbed.node.list_free_outputs();
         testbed.retire_outputs(&outputs);
         testbed.mine_watched_blocks(1);
@@ -255,11 +257,8 @@ fn node_that_keeps_retiring_all_outputs_wastes_a_hundredth_a_day() {
         "maintenance has cost {fee_sat} sat"
     );
     testbed.mine(144);
-    // A reported pass does not include its maintenance.
-    let has_resumed = (0..5).any(|_| {
-        testbed.mine_watched_blocks(1);
-        compute_fee_sat(testbed) > limit_sat
-    });
+    testbed.mine_watched_blocks(1);
+    let has_resumed = compute_fee_sat(testbed) > limit_sat;
     assert!(has_resumed, "no maintenance follows the limit's 144 blocks");
 }
 

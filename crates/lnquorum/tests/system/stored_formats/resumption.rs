@@ -15,7 +15,7 @@ use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
-    ShareAssignment, Sharing, StoredRecord,
+    ShareAssignment, Sharing, Source, StoredRecord,
 };
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, Name, VoterDirectory};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store, Watermark};
@@ -162,7 +162,14 @@ fn states_of_format_5_have_confirmed_allowances_a_payment_record_and_funding_inp
         let Some(route) = live.get_route() else {
             continue;
         };
-        let assignment = ShareAssignment::from_route(slot, live.htlc.id, route);
+        let assignment = ShareAssignment {
+            source: Source {
+                slot,
+                htlc_id: live.htlc.id,
+            },
+            slot: route.slot,
+            ticket: route.ticket,
+        };
         let mut tables = (states.iter()).flat_map(|certified| &certified.state.payments.allowances);
         forward_count += usize::from(tables.any(|table| table.has_assignment(&assignment)));
     }
@@ -475,6 +482,31 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
             client.force_close(RETIRED_SLOT).await.unwrap();
         }
     }
+    if (3..6).contains(&format) && !has_rotation {
+        check_allowances_are_dropped(&fixture).await;
+    }
+}
+
+/// Mines until the voters' table has none of the allowances and assignments of the snapshot.
+async fn check_allowances_are_dropped(fixture: &Fixture) {
+    let client = fixture.connect_watchtower().await;
+    let slot = client.get_settings().limits.allowance_slot;
+    wait_until("a table without allowances", async || {
+        fixture.ledger.mine(50).await.unwrap();
+        let Ok(Response::Record(record)) = client.request(0, Request::GetRecord(slot)).await else {
+            return None;
+        };
+        let table = record
+            .certified
+            .as_ref()?
+            .state
+            .payments
+            .allowances
+            .clone()?;
+        let assignment_count = table.backing.as_ref()?.assignments.count_entries();
+        (table.allowances.count_entries() + assignment_count == 0).then_some(())
+    })
+    .await;
 }
 
 /// Mines until a watchtower's fee outputs back a forward, and each forward in flight has its budgets.

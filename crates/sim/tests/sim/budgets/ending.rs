@@ -109,6 +109,21 @@ fn spent_budget_ends_at_100_confirmations() {
     fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
 }
 
+#[test]
+fn spent_budget_ends_100_blocks_after_the_voters_have_rebuilt_their_views() {
+    let mut fixture = Fixture::start();
+    let [(id, output), (unspent_id, _)] = fixture.back_forward();
+    fixture.node.record_close(INCOMING_SLOT).unwrap();
+    fixture.replace_views(output.outpoint, true);
+    fixture.cluster.ledger.mine(END_DEPTH - 2);
+    let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, build_conflict(INCOMING_SLOT));
+    fixture.cluster.ledger.mine(1);
+    let ballot = (fixture.node).collect_end_statements(INCOMING_SLOT, unspent_id);
+    assert_withheld(ballot, build_conflict(OUTGOING_SLOT));
+    fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
+}
+
 /// The node knows the outpoint of an unconfirmed output. It could keep end statements until that backs a
 /// forward.
 #[test]
@@ -121,7 +136,9 @@ fn request_for_a_future_output_does_not_end() {
     let id = fixture.request_output(INCOMING_SLOT, output);
     let node = &mut fixture.node;
     let retirement_id = (node.request_budget(0, BudgetTarget::Retirement, vec![output])).unwrap();
+    fixture.replace_views(output.outpoint, true);
     fixture.cluster.ledger.mine(END_DEPTH);
+    let node = &mut fixture.node;
     assert_withheld(
         node.collect_end_statements(INCOMING_SLOT, id),
         build_conflict(INCOMING_SLOT),

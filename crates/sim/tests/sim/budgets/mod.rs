@@ -174,11 +174,17 @@ impl Fixture {
 
     /// Makes every voter see `outpoint` as spent in the tip.
     fn spend_output(&self, outpoint: OutPoint) {
+        self.replace_views(outpoint, false);
+    }
+
+    /// With `is_rebuilt`, each voter's view starts at the tip, which has spent `outpoint`.
+    fn replace_views(&self, outpoint: OutPoint, is_rebuilt: bool) {
         for host in self.cluster.hosts.iter() {
             host.lock().ledger = Arc::new(LedgerWithSpend {
                 ledger: self.cluster.ledger.clone(),
                 outpoint,
                 height: self.cluster.ledger.get_height(),
+                is_rebuilt,
             });
         }
     }
@@ -194,6 +200,8 @@ struct LedgerWithSpend {
     ledger: Ledger,
     outpoint: OutPoint,
     height: u32,
+    /// Whether the view has no spend of an account's output up to `height`.
+    is_rebuilt: bool,
 }
 
 impl LedgerView for LedgerWithSpend {
@@ -216,7 +224,14 @@ impl LedgerView for LedgerWithSpend {
         LedgerView::get_spend(&self.ledger, outpoint)
     }
 
+    fn get_account_scan_depth(&self) -> Option<u32> {
+        (self.is_rebuilt).then(|| self.ledger.get_height() + 1 - self.height)
+    }
+
     fn get_account_spend_depth(&self, outpoint: &OutPoint) -> Lookup<u32> {
+        if self.is_rebuilt && !self.get_unspent_output(outpoint).is_found() {
+            return Lookup::Unknown;
+        }
         Lookup::from_complete(
             (*outpoint == self.outpoint).then(|| self.ledger.get_height() + 1 - self.height),
         )

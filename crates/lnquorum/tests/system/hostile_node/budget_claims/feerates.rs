@@ -6,6 +6,8 @@ use bitcoin::{Transaction, TxIn};
 use lnquorum_channel::Claim;
 use lnquorum_testkit::cluster::Process;
 
+use lnquorum_protocol::Operation;
+
 use super::*;
 use crate::command::wait_until;
 use crate::hostile_node::mempool::{build_keyless_input, build_keyless_output};
@@ -213,28 +215,39 @@ fn sweep_of_the_peers_commitment_pays_its_cap_at_any_estimate() {
 }
 
 /// The expiry gap exceeds the least by 16 blocks, so a close may confirm after the timeout's usual deadline.
+/// A small forward with the same payment hash and no such excess must not end the guarantee.
 #[test]
 fn forward_is_timed_out_on_a_late_commitment_of_the_peer_at_any_estimate() {
     const FORWARD_SAT: u64 = 30_000;
-    check_variants([1, 400], |estimate_sat_per_vb| {
-        let testbed = &mut start_with_outputs(&[BUDGET_SAT; 2]);
-        open_channels(testbed, [1, 2]);
-        testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-        let mut route = build_route(2);
-        route.amount_msat = FORWARD_SAT * 1000;
-        testbed.forward_htlc(route).unwrap();
-        testbed.cluster.kill(Process::Watchtower);
-        set_feerates(testbed, 2, estimate_sat_per_vb);
-        testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.end + 2);
-        let commitment = testbed.channels[&2].peer.commitments.last().unwrap();
-        assert!(testbed.mine_transaction(&commitment.transaction));
-        testbed.cluster.start(Process::Watchtower).unwrap();
-        let is_claimed = (0..13).any(|_| {
-            mine_between_passes(testbed, 1);
-            is_claimed(testbed, 2, FORWARD_SAT)
-        });
-        assert!(is_claimed, "no timeout at {estimate_sat_per_vb} sat/vB");
-    });
+    check_variants(
+        [(1, false), (400, false), (400, true)],
+        |(estimate_sat_per_vb, has_decoy)| {
+            let testbed = &mut start_with_outputs(&[BUDGET_SAT; 2]);
+            open_channels(testbed, [1, 2]);
+            testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+            let mut route = build_route(2);
+            route.amount_msat = FORWARD_SAT * 1000;
+            testbed.forward_htlc(route).unwrap();
+            if has_decoy {
+                (route.ticket, route.amount_msat) = (1, 5_000_000);
+                let addition = build_add(0, route.amount_msat, OUTGOING_EXPIRY + 34, ());
+                testbed.receive_update(1, addition).unwrap();
+                (testbed.submit(1, Operation::RouteHtlc { htlc_id: 1, route })).unwrap();
+                testbed.send_update(2, build_forward(0, route)).unwrap();
+            }
+            testbed.cluster.kill(Process::Watchtower);
+            set_feerates(testbed, 2, estimate_sat_per_vb);
+            testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.end + 2);
+            let commitment = testbed.channels[&2].peer.commitments.last().unwrap();
+            assert!(testbed.mine_transaction(&commitment.transaction));
+            testbed.cluster.start(Process::Watchtower).unwrap();
+            let is_claimed = (0..13).any(|_| {
+                mine_between_passes(testbed, 1);
+                is_claimed(testbed, 2, FORWARD_SAT)
+            });
+            assert!(is_claimed, "no timeout at {estimate_sat_per_vb} sat/vB");
+        },
+    );
 }
 
 /// Broadcasts `commitment` with a child of almost 1,000 vB, at just below `sat_per_vb`.

@@ -1,5 +1,7 @@
 //! Received payments without a budget, for which the pool pays.
 
+use lnquorum_testkit::cluster::Process;
+
 use super::*;
 use crate::command::wait_until;
 use crate::hostile_node::reserve_attacks::lock_wallet_in_channel;
@@ -48,6 +50,38 @@ fn urgent_claim_frees_the_input_of_a_close_that_pays_a_low_estimate() {
     check_variants(POLICIES, |policy| {
         claim_beside_slow_close(ChannelOptions::default(), policy, [100, 70]);
     });
+}
+
+/// The limit allows one close. A directory in place of the file makes each write fail.
+#[test]
+fn failed_write_and_restart_do_not_exceed_the_daily_limit() {
+    let testbed = &mut start_with_daily_limit(5_000);
+    open_channels(testbed, [1, 2]);
+    set_feerates(testbed, 10, 10);
+    let path = (testbed.cluster.get_data_directory(Process::Watchtower)).join("fee-budget.db");
+    std::fs::create_dir_all(&path).unwrap();
+    testbed.node.force_close(1).unwrap();
+    let log_path = testbed.cluster.get_log_path(Process::Watchtower);
+    wait_until("the failed write", || {
+        (std::fs::read_to_string(&log_path).unwrap()).contains("cannot store the daily fees")
+    });
+    testbed.cluster.kill(Process::Watchtower);
+    std::fs::remove_dir(&path).unwrap();
+    testbed.mine(1);
+    testbed.node.force_close(2).unwrap();
+    let count_closes = |testbed: &Testbed| {
+        [1, 2]
+            .iter()
+            .flat_map(|slot| find_close(testbed, *slot))
+            .count()
+    };
+    for _ in 0..2 {
+        testbed.cluster.start(Process::Watchtower).unwrap();
+        wait_until("a close", || count_closes(testbed) > 0);
+        mine_between_passes(testbed, 2);
+        testbed.cluster.kill(Process::Watchtower);
+    }
+    assert_eq!(count_closes(testbed), 1);
 }
 
 /// The sender deposits 125 outputs of 1,150 sat to the pool and to the wallet.

@@ -18,6 +18,7 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::script::ScriptError;
 
 use super::*;
+use crate::command::wait_until;
 
 /// Receives a payment on a channel without a balance of ours, and requests its budget.
 fn start_with_request() -> (Testbed, BudgetId) {
@@ -44,6 +45,36 @@ fn budget_whose_admission_has_a_hidden_certificate_pays() {
     let step = node.prepare_step(1, vec![Operation::AdmitBudgets(vec![statements])]);
     assert_eq!(node.collect_votes(&step).votes.len(), 7);
     assert_incoming_htlc_is_claimed(&mut testbed);
+}
+
+/// An upgrade can leave a forward without a budget until its outgoing channel is closing. Here the first
+/// budget buys about 90 sat/vB.
+#[test]
+fn budget_that_is_admitted_after_the_record_of_the_close_pays() {
+    let testbed = &mut start_with_outputs(&[50_330; 2]);
+    open_channels(testbed, [1, 2]);
+    (testbed.receive_update(1, build_add(0, 100_000_000, INCOMING_EXPIRY, ()))).unwrap();
+    let mut route = build_route(2);
+    route.amount_msat = 100_000_000;
+    testbed.forward_htlc(route).unwrap();
+    deposit_outputs(testbed, &[BUDGET_SAT]);
+    set_feerates(testbed, 130, 130);
+    testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
+    wait_until("an anchor spend", || {
+        find_anchor_spend(testbed, 2).is_some()
+    });
+
+    let (outputs, target) = (
+        testbed.node.list_free_outputs(),
+        BudgetTarget::Outgoing { htlc_id: 0 },
+    );
+    let id = testbed.node.request_budget(1, target, outputs).unwrap();
+    testbed.node.admit_budget(1, id).unwrap();
+    let is_claimed = OUTGOING_CLOSE_HEIGHTS.into_iter().any(|_| {
+        mine_between_passes(testbed, 1);
+        is_claimed(testbed, 2, 100_000)
+    });
+    assert!(is_claimed, "the later budget has not paid");
 }
 
 #[test]

@@ -255,6 +255,8 @@ fn parse_text(text: &str) {
         text.parse::<PublicIdentity>(),
         text.parse::<Fingerprint>(),
         text.parse::<Name>(),
+        text.parse::<lnquorum_node::control::PeerUri>(),
+        text.parse::<lnquorum_node::control::PeerAddress>(),
         text.parse::<lnquorum_console::audit::Colluders>(),
         lnquorum_console::parse_devices(text),
         parse_hex::<32>(text),

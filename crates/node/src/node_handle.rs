@@ -169,7 +169,7 @@ impl NodeHandle {
     /// Serves one request of the operator, once the channels are rebuilt.
     pub async fn handle_request(&self, request: Request) -> Result<Value, ControlError> {
         self.wait_until_rebuilt().await;
-        control::handle_request(&self.node, request).await
+        control::handle_request(self, request).await
     }
 }
 

@@ -9,7 +9,7 @@ use crate::data_log::append_record;
 use crate::node::Node;
 use crate::payment_store::Record;
 
-const MAX_ADDRESS_COUNT: usize = 8;
+pub(crate) const MAX_ADDRESS_COUNT: usize = 8;
 /// A DNS name, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 261;
 
@@ -23,6 +23,10 @@ impl PeerAddresses {
     /// Returns the addresses and their changes. They include other hosts' once the channels are rebuilt.
     pub fn subscribe_changes(&self) -> watch::Receiver<AddressBook> {
         self.0.subscribe()
+    }
+
+    pub fn contains_peer(&self, peer_id: &[u8; 33]) -> bool {
+        self.0.borrow().contains_key(peer_id)
     }
 
     pub fn apply_record(&self, record: &Record) {

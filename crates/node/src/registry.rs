@@ -96,15 +96,16 @@ impl Registry {
     }
 
     /// Makes `connection` the current one of its peer, and closes the previous one. Returns `false`
-    /// if the peer has a later connection.
+    /// if the previous one stays instead.
     pub fn insert_connection(&self, connection: Arc<Connection>) -> bool {
         let mut connections = self.connections.lock();
         if let Some(current) = connections.get(&connection.peer_id) {
-            if current.id > connection.id {
+            if !connection.replaces(current) {
                 return false;
             }
             current.close();
         }
+        connection.mark_registered();
         connections.insert(connection.peer_id, connection);
         true
     }
@@ -113,7 +114,7 @@ impl Registry {
         let mut connections = self.connections.lock();
         if connections
             .get(&connection.peer_id)
-            .is_some_and(|current| current.id == connection.id)
+            .is_some_and(|current| current.get_id() == connection.get_id())
         {
             connections.remove(&connection.peer_id);
         }

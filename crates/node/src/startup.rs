@@ -107,14 +107,14 @@ pub async fn run_node(
     });
     let node = &handle.node;
     tokio::spawn(control::serve_clients(
-        node.clone(),
+        handle.clone(),
         control_listener,
         token,
-        handle.rebuilt.clone(),
     ));
     let serve = async {
         tokio::select! {
             () = handle.peer_server.accept_peers(peer_listener) => {}
+            () = handle.peer_server.dial_stored_peers() => {}
             () = client.wait_until_fenced() => process.mark_fenced(path),
         }
         // The peer port is now closed. A lone host's process stays, or a supervisor would restart it

@@ -18,6 +18,7 @@ mod invoice;
 mod node;
 mod node_control;
 mod pay;
+mod peer;
 mod recover;
 mod rotation;
 #[cfg(feature = "sim")]
@@ -63,6 +64,8 @@ pub enum Command {
     Voter(voter::Args),
     /// Run the reference routing node.
     Node(node::Args),
+    /// Connect, list and disconnect the peers of a running node.
+    Peer(peer::Args),
     /// Open, list and close the channels of a running node.
     Channel(channel::Args),
     /// Pay a peer from the node's own funds.
@@ -149,6 +152,7 @@ impl Command {
             Self::Rotation(step) => rotation::run(step),
             Self::Voter(args) => voter::run(args),
             Self::Node(args) => node::run(args),
+            Self::Peer(args) => peer::run(args),
             Self::Channel(args) => channel::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Invoice(args) => invoice::run(args),

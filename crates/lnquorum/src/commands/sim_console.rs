@@ -13,8 +13,9 @@ use lnquorum_channel::Side;
 use lnquorum_channel::wire::{ChannelId, NodeKey};
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::peers::{
-    ChannelAction, ChannelEvent, Command, CommitmentChoice, Dialer, Event, EventKind, Forward,
-    HtlcChange, Instruction, Payment, PeerOptions, PeerSeed, Peers, PeersConfig, Resolution,
+    ChannelAction, ChannelEvent, Command, CommitmentChoice, ConnectionAction, Dialer, Event,
+    EventKind, Forward, HtlcChange, Instruction, Payment, PeerOptions, PeerSeed, Peers,
+    PeersConfig, Resolution,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -52,6 +53,18 @@ enum ConsoleCommand {
     },
     /// Mine blocks.
     Mine { block_count: u32 },
+    /// Have a peer accept the node's connections, and print its address for `lnquorum peer connect`.
+    Listen {
+        peer: u32,
+        #[arg(default_value = "127.0.0.1:0")]
+        address: SocketAddr,
+        /// Stop dialing the node.
+        #[arg(long)]
+        no_dial: bool,
+        /// Refuse a connection while there is one, as LDK does.
+        #[arg(long)]
+        refuse_second_connection: bool,
+    },
     /// Have a peer fund a channel, and mine until it is usable.
     Open {
         peer: u32,
@@ -183,6 +196,25 @@ impl Console {
                 self.mine_blocks(1).await
             }
             ConsoleCommand::Mine { block_count } => self.mine_blocks(block_count).await,
+            ConsoleCommand::Listen {
+                peer,
+                address,
+                no_dial,
+                refuse_second_connection,
+            } => {
+                let action = ConnectionAction::Listen {
+                    address,
+                    is_dialing: !no_dial,
+                    refuses_second_connection: refuse_second_connection,
+                };
+                let peer_index = Some(self.check_peer(peer)?);
+                (self
+                    .peers
+                    .commands
+                    .send(Command::Connection { peer_index, action }))
+                .await?;
+                (self.wait_for_event(|kind| matches!(kind, EventKind::Listening(Ok(_))))).await
+            }
             ConsoleCommand::Open {
                 peer,
                 amount_sat,
@@ -377,6 +409,7 @@ impl Console {
                 match self.receive_event().await? {
                     kind if is_expected(&kind) => return Ok(()),
                     EventKind::OpenFailed { reason, .. }
+                    | EventKind::Listening(Err(reason))
                     | EventKind::Channel {
                         event:
                             ChannelEvent::ActionFailed { reason }
@@ -403,7 +436,11 @@ impl Console {
                 println!("peer {peer_index}: connected as {peer_id}")
             }
             EventKind::Disconnected => println!("peer {peer_index}: disconnected"),
-            EventKind::OpenFailed { .. } => {}
+            EventKind::Listening(Ok(address)) => {
+                let peer_id = self.seed.derive_node_id(peer_index).0;
+                println!("peer {peer_index}: listening as {peer_id}@{address}")
+            }
+            EventKind::OpenFailed { .. } | EventKind::Listening(Err(_)) => {}
             EventKind::Channel { channel_id, event } => {
                 let index = self.channel_ids.iter().position(|id| id == channel_id);
                 let channel = index.unwrap_or_else(|| {

@@ -20,6 +20,7 @@ use serde_json::Value;
 
 use crate::command::{EXECUTABLE, build_command};
 use crate::node::fixture::{Fixture, wait_for_all_voters, wait_until};
+use crate::node::outbound::{run_peer_command, start_listening};
 
 const FIRST: Process = Process::Node;
 const SECOND: Process = Standby::PROCESS;
@@ -96,8 +97,8 @@ async fn wait_for_roles(cluster: &LocalCluster, active: Process) {
     }
 }
 
-/// Waits until `host` is active, and then moves the peers and the control connection to it.
-async fn move_to_host(fixture: &mut Fixture, host: Process) {
+/// Waits until `host` is active, and then moves the control connection to it.
+async fn connect_to_host(fixture: &mut Fixture, host: Process) {
     let node = read_config(&fixture.cluster, host).node.unwrap();
     let directory = fixture.cluster.get_directory(host);
     fixture.control = wait_until(&format!("{host:?} to be active"), async || {
@@ -106,6 +107,12 @@ async fn move_to_host(fixture: &mut Fixture, host: Process) {
     })
     .await;
     wait_for_all_voters(&fixture.control, &fixture.ledger).await;
+}
+
+/// As [`connect_to_host`], and moves the peers too.
+async fn move_to_host(fixture: &mut Fixture, host: Process) {
+    connect_to_host(fixture, host).await;
+    let node = read_config(&fixture.cluster, host).node.unwrap();
     fixture.proxy.set_node_address(node.peer_listen);
     let (peer_index, action) = (None, ConnectionAction::Reconnect);
     (fixture.send_command(Command::Connection { peer_index, action })).await;
@@ -168,6 +175,30 @@ async fn standby_replaces_a_paused_node_which_becomes_the_standby() {
     check_host_forwards(&mut fixture, FIRST).await;
     fixture.cluster.check_processes().unwrap();
     assert_eq!(fixture.cluster.get_pid(FIRST), process_id);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn successor_of_a_paused_node_dials_peers_that_only_listen() {
+    let (mut fixture, _standby) = start_first_host(None, |_, _| {}).await;
+    for peer_index in 0..2 {
+        let arguments = format!("connect {}", start_listening(&fixture, peer_index).await);
+        run_peer_command(&fixture.cluster, &arguments)
+            .await
+            .unwrap();
+    }
+    fixture.check_forwarding().await;
+    fixture.cluster.start(SECOND).unwrap();
+    fixture.cluster.pause(FIRST).unwrap();
+    repeat_on_host(&fixture.cluster, SECOND, "takeover").await;
+    connect_to_host(&mut fixture, SECOND).await;
+    fixture.check_forwarding().await;
+    fixture.cluster.resume(FIRST).unwrap();
+    wait_for_roles(&fixture.cluster, SECOND).await;
+    fixture.check_forwarding().await;
+
+    repeat_on_host(&fixture.cluster, SECOND, "handover").await;
+    connect_to_host(&mut fixture, FIRST).await;
+    fixture.check_forwarding().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

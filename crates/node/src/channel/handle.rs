@@ -154,7 +154,7 @@ impl ChannelHandle {
     /// Announces a new connection, and discards what the closed ones have left unprocessed.
     pub fn receive_connection(&self, connection: &Arc<Connection>) {
         self.shared.lock().mailbox.retain(|input| {
-            !matches!(input, Input::Connected(earlier) | Input::Message(earlier, ..) if earlier.id < connection.id)
+            !matches!(input, Input::Connected(earlier) | Input::Message(earlier, ..) if earlier.get_id() < connection.get_id())
         });
         self.send_input(Input::Connected(connection.clone()));
     }

@@ -287,10 +287,9 @@ impl ChannelTask {
                 Input::Message(connection, message, received_at) => {
                     self.attach_connection(&connection);
                     if result.is_ok()
-                        && self
-                            .session
-                            .as_ref()
-                            .is_some_and(|session| session.connection.id == connection.id)
+                        && self.session.as_ref().is_some_and(|session| {
+                            session.connection.get_id() == connection.get_id()
+                        })
                     {
                         result = self.receive_message(*message, received_at);
                     }
@@ -316,7 +315,7 @@ impl ChannelTask {
             && self
                 .session
                 .as_ref()
-                .is_none_or(|session| session.connection.id < connection.id)
+                .is_none_or(|session| session.connection.get_id() < connection.get_id())
         {
             self.session = Some(Box::new(Session::new(
                 connection.clone(),

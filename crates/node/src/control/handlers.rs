@@ -23,7 +23,7 @@ use crate::data_log::append_record;
 use crate::invoices::create_invoice;
 use crate::node::{Node, get_offer_height};
 use crate::payment_store::Record;
-use crate::{opening, payments, reservations};
+use crate::{NodeHandle, opening, payments, reservations};
 use lnquorum_onchain::{Backend, OnChainError, WithdrawalError};
 
 /// Leaves `status` time for its other request.
@@ -31,12 +31,13 @@ const VOTER_HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn handle_request(
-    node: &Arc<Node>,
+    handle: &NodeHandle,
     request: Request,
 ) -> Result<Value, ControlError> {
+    let node = &handle.node;
     // A fenced node still serves its history and its fees, which its successor may lack.
     if matches!(request, Request::ListHistory(_) | Request::GetFees) {
-        return execute_request(node, request).await;
+        return execute_request(handle, request).await;
     }
     if node.client.is_fenced() {
         return Err(ClientError::Fenced.into());
@@ -45,7 +46,7 @@ pub(crate) async fn handle_request(
     // The channel tasks of a fenced node report no more outcomes.
     let result = tokio::select! {
         biased;
-        result = execute_request(node, request) => result,
+        result = execute_request(handle, request) => result,
         () = node.client.wait_until_fenced() => Err(ClientError::Fenced.into()),
     };
     match result {
@@ -60,7 +61,8 @@ pub(crate) async fn handle_request(
     }
 }
 
-async fn execute_request(node: &Arc<Node>, request: Request) -> Result<Value, ControlError> {
+async fn execute_request(handle: &NodeHandle, request: Request) -> Result<Value, ControlError> {
+    let (node, peers) = (&handle.node, &handle.peer_server);
     match request {
         Request::GetInfo => encode_answer(build_info(node)?),
         Request::GetVoterHistories => encode_answer(read_voter_histories(node).await),
@@ -112,6 +114,11 @@ async fn execute_request(node: &Arc<Node>, request: Request) -> Result<Value, Co
             encode_answer(result.map_err(|error| {
                 ControlError::Refused(format!("cannot read the history: {error}"))
             })?)
+        }
+        Request::ConnectPeer(request) => encode_answer(peers.add_peer(request).await?),
+        Request::ListPeers => encode_answer(peers.list_peers()),
+        Request::DisconnectPeer { peer_id, force } => {
+            encode_answer(peers.remove_peer(peer_id, force).await?)
         }
         Request::Subscribe => Ok(Value::Null),
     }

@@ -1,6 +1,7 @@
 //! Requests, responses and events of the control socket.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use bitcoin::Txid;
 use lnquorum_channel::wire::ChannelId;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::accounting::{AccountKind, EntryKind};
 pub use crate::fee_policy::FeePolicy;
+pub use crate::peer::{AddressError, PeerAddress, PeerUri, parse_peer_id};
 
 /// The name of the token file in the node's directory.
 pub const TOKEN_FILE: &str = "control.token";
@@ -68,12 +70,25 @@ pub enum Request {
     ListHistory(HistoryRequest),
     /// Answered with each voter's [`lnquorum_protocol::history::HistoryProgress`], or `null` if it is silent.
     GetVoterHistories,
+    /// Answered with a [`PeerSummary`] once the peer is connected and its addresses are durable.
+    ConnectPeer(ConnectRequest),
+    /// Answered with a list of [`PeerSummary`], by node id.
+    ListPeers,
+    /// Answered with a [`PeerSummary`] once the peer's addresses are removed and its connection is closed.
+    DisconnectPeer {
+        /// The peer's node id.
+        #[serde(with = "hex")]
+        peer_id: [u8; 33],
+        /// Whether to proceed although the peer has channels.
+        #[serde(default)]
+        force: bool,
+    },
     /// Starts the stream of [`Event`] values on this connection. Answered with `null`.
     Subscribe,
 }
 
 impl Request {
-    /// Tells whether the request can move funds, close a channel or change a fee. An invoice or a
+    /// Tells whether the request can move funds, close a channel or change a setting. An invoice or a
     /// reserved slot has no such effect unless the caller gets the answer.
     pub fn has_effect_without_answer(&self) -> bool {
         matches!(
@@ -84,8 +99,53 @@ impl Request {
                 | Self::Withdraw { .. }
                 | Self::SetDefaultFee(_)
                 | Self::SetChannelFee { .. }
+                | Self::ConnectPeer(_)
+                | Self::DisconnectPeer { .. }
         )
     }
+}
+
+/// A peer that the node must keep connected.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConnectRequest {
+    /// The peer's node id.
+    #[serde(with = "hex")]
+    pub peer_id: [u8; 33],
+    /// Each is the text of a [`PeerAddress`]. They replace the stored ones.
+    pub addresses: Vec<String>,
+    /// Whether to store the addresses without a successful dial.
+    #[serde(default)]
+    pub skips_dial: bool,
+}
+
+/// Which side has opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// The peer.
+    Inbound,
+    /// The node.
+    Outbound,
+}
+
+/// The connection and the stored addresses of one peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerSummary {
+    /// The peer's node id.
+    #[serde(with = "hex")]
+    pub peer_id: [u8; 33],
+    /// Whether both sides have sent `init` on an open connection.
+    pub is_connected: bool,
+    /// Which side has opened it.
+    pub direction: Option<Direction>,
+    /// Its other end.
+    pub remote_address: Option<SocketAddr>,
+    /// The stored addresses. The node dials them whenever the peer is not connected.
+    pub addresses: Vec<String>,
+    /// The peer's channels that are not closed or closing on the ledger.
+    pub channel_count: usize,
+    /// Why the last dial failed.
+    pub dial_error: Option<String>,
 }
 
 /// A channel that we fund.

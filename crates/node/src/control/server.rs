@@ -11,13 +11,13 @@ use futures::{SinkExt, StreamExt};
 use lnquorum_transport::{Admission, ConnectionPool, serve_connections};
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, broadcast, mpsc, watch};
+use tokio::sync::{Semaphore, broadcast, mpsc};
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec, LinesCodecError};
 
 use super::handlers::handle_request;
 use super::{ControlError, Event, Request, RequestLine, ResponseLine, TOKEN_FILE};
-use crate::node::Node;
+use crate::NodeHandle;
 
 const MAX_TOKEN_SIZE: usize = 256;
 const MAX_REQUEST_SIZE: usize = 4 << 20;
@@ -50,32 +50,23 @@ pub(crate) fn create_token(node_directory: &Path) -> io::Result<blake3::Hash> {
 }
 
 pub(crate) async fn serve_clients(
-    node: Arc<Node>,
+    handle: NodeHandle,
     listener: TcpListener,
     token_hash: blake3::Hash,
-    rebuilt: watch::Receiver<bool>,
 ) {
     let pool = ConnectionPool::new(MAX_CLIENT_COUNT);
     serve_connections(listener, pool.clone(), |stream, admission| {
-        serve_client(
-            node.clone(),
-            stream,
-            pool.clone(),
-            admission,
-            token_hash,
-            rebuilt.clone(),
-        )
+        serve_client(handle.clone(), stream, pool.clone(), admission, token_hash)
     })
     .await;
 }
 
 async fn serve_client(
-    node: Arc<Node>,
+    handle: NodeHandle,
     stream: TcpStream,
     pool: ConnectionPool,
     mut admission: Admission,
     token_hash: blake3::Hash,
-    rebuilt: watch::Receiver<bool>,
 ) -> Option<()> {
     let (read_half, write_half) = stream.into_split();
     let mut reader = FramedRead::new(read_half, LinesCodec::new_with_max_length(MAX_TOKEN_SIZE));
@@ -106,17 +97,18 @@ async fn serve_client(
                     continue;
                 }
             };
-            let (node, responses, mut rebuilt) = (node.clone(), responses.clone(), rebuilt.clone());
+            let (handle, responses) = (handle.clone(), responses.clone());
             // A request runs to its end even if the client leaves.
             tokio::spawn(async move {
-                let events = matches!(request, Request::Subscribe).then(|| node.events.subscribe());
+                let events =
+                    matches!(request, Request::Subscribe).then(|| handle.node.events.subscribe());
                 let result = if events.is_some() {
                     Ok(Value::Null)
-                } else if timeout(RECOVERY_TIMEOUT, rebuilt.wait_for(|is_rebuilt| *is_rebuilt))
+                } else if timeout(RECOVERY_TIMEOUT, handle.wait_until_rebuilt())
                     .await
                     .is_ok()
                 {
-                    Box::pin(handle_request(&node, request)).await
+                    Box::pin(handle_request(&handle, request)).await
                 } else {
                     Err(ControlError::Unavailable(
                         "the node is waiting for the reports of a quorum".into(),

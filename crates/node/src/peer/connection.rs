@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,7 +19,9 @@ use tokio::time::Instant;
 use tokio_util::codec::Encoder;
 use tokio_util::sync::CancellationToken;
 
+use super::arbitration::Candidate;
 use super::budget::{BufferBudget, CountedBuffer};
+use crate::control::Direction;
 
 /// A peer's node id.
 pub(crate) type PeerId = [u8; 33];
@@ -31,11 +34,23 @@ const MAX_UNSENT_SIZE: usize = 16 << 20;
 /// The same for a peer without a funded channel.
 const MAX_UNPROTECTED_UNSENT_SIZE: usize = 256 << 10;
 
+/// Numbers the handshakes and the registrations.
+static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
+
+/// Which side has dialed, and the other side's address if the stream has one.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub direction: Direction,
+    pub address: Option<SocketAddr>,
+}
+
 /// A connection after its handshake. Any task can send on it without waiting.
 pub(crate) struct Connection {
-    /// A later connection has a higher id.
-    pub id: u64,
     pub peer_id: PeerId,
+    pub origin: Origin,
+    candidate: Candidate,
+    /// The id and the time with which it became the current connection of its peer.
+    registration: OnceLock<(u64, Instant)>,
     /// The opening tasks that wait for a message, by temporary or final channel id.
     pub negotiations: Mutex<HashMap<ChannelId, mpsc::Sender<Box<Message>>>>,
     /// The features of the peer's `init`.
@@ -58,17 +73,22 @@ struct Output {
 impl Connection {
     /// An eviction of `admission` makes the connection's task close it.
     pub(super) fn new(
-        peer_id: PeerId,
+        (node_id, peer_id): (PeerId, PeerId),
+        origin: Origin,
         socket: impl AsyncWrite + Send + 'static,
         encoder: MessageEncoder,
         budget: &BufferBudget,
         admission: Admission,
     ) -> Self {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let closed = admission.get_eviction_token();
         Self {
-            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             peer_id,
+            origin,
+            candidate: Candidate {
+                handshake_number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed),
+                is_preferred: (origin.direction == Direction::Outbound) == (node_id < peer_id),
+            },
+            registration: OnceLock::new(),
             negotiations: Mutex::default(),
             features: OnceLock::new(),
             output: Mutex::new(Output {
@@ -81,6 +101,22 @@ impl Connection {
             has_unsent_bytes: Notify::new(),
             closed,
         }
+    }
+
+    /// A connection that replaces another has a higher id. It is 0 before [`Self::mark_registered`].
+    pub fn get_id(&self) -> u64 {
+        self.registration.get().map_or(0, |(id, _)| *id)
+    }
+
+    pub fn mark_registered(&self) {
+        (self.registration)
+            .get_or_init(|| (NEXT_NUMBER.fetch_add(1, Ordering::Relaxed), Instant::now()));
+    }
+
+    /// Tells whether this connection replaces the same peer's `current` one.
+    pub fn replaces(&self, current: &Self) -> bool {
+        let age = current.registration.get().map(|(_, time)| time.elapsed());
+        current.is_closed() || (self.candidate).replaces(current.candidate, age.unwrap_or_default())
     }
 
     /// Exempts the connection from eviction, and gives it the buffer limits of a peer with a funded channel.

@@ -179,7 +179,7 @@ impl PeerDriver {
             EventKind::OpenFailed { request_id, .. } => {
                 return observed.failed_open_ids.push(request_id);
             }
-            EventKind::Connected => return,
+            EventKind::Connected | EventKind::Listening(_) => return,
             EventKind::Disconnected => {
                 return (observed.unanswered_channels).retain(|_, index| *index != peer_index);
             }

@@ -1,5 +1,7 @@
 //! Commands to the simulated peers and the events that they report.
 
+use std::net::SocketAddr;
+
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::{Message, PartialSignatureWithNonce};
@@ -42,6 +44,15 @@ pub enum ConnectionAction {
     GoOffline,
     /// Reconnects once, at the next message of BOLT type `message_type`.
     DropAtMessage { message_type: u16, point: DropPoint },
+    /// Accepts the node's connections too, and answers with [`EventKind::Listening`]. Port 0 selects a free one.
+    Listen {
+        address: SocketAddr,
+        /// Whether the peer still dials the node.
+        is_dialing: bool,
+        /// Whether it refuses a connection while it has one, as LDK does. Otherwise the new one stays,
+        /// unless the two are simultaneous and the side with the larger id has dialed it.
+        refuses_second_connection: bool,
+    },
 }
 
 /// Where [`ConnectionAction::DropAtMessage`] cuts the connection.
@@ -234,6 +245,8 @@ pub enum EventKind {
         channel_id: ChannelId,
         event: ChannelEvent,
     },
+    /// The address that [`ConnectionAction::Listen`] has bound, or why it failed.
+    Listening(Result<SocketAddr, String>),
 }
 
 /// Something that happened on one channel. [`Side::Local`] is the peer.

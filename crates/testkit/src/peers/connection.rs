@@ -1,4 +1,4 @@
-//! One peer's BOLT 8 connection to the node: dialing, framing, and scripted drops.
+//! One peer's BOLT 8 connection to the node: dialing, accepting, framing, and scripted drops.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +21,7 @@ use tokio_util::codec::{Encoder, FramedRead};
 
 use super::PeersConfig;
 use super::delay::StreamDelay;
+use super::listener::Listener;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,6 +35,8 @@ const STABLE_CONNECTION_TIME: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 /// After this many intervals without a message, the connection is closed.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
+/// Two connections in opposite directions that open within this time are simultaneous.
+const SIMULTANEOUS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A byte stream to the node.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -42,7 +45,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// Opens the peers' streams to the node.
 #[derive(Clone)]
-pub struct Dialer(Arc<dyn Fn(u32) -> DialFuture + Send + Sync>);
+pub struct Dialer {
+    dial: Arc<dyn Fn(u32) -> DialFuture + Send + Sync>,
+    /// Applies to accepted streams too.
+    delay: Option<StreamDelay>,
+}
 
 type DialFuture = BoxFuture<'static, io::Result<Box<dyn Stream>>>;
 
@@ -51,10 +58,11 @@ impl Dialer {
     pub fn new<S: Stream + 'static, F: Future<Output = io::Result<S>> + Send + 'static>(
         dial: impl Fn(u32) -> F + Send + Sync + 'static,
     ) -> Self {
-        Self(Arc::new(move |peer_index| {
+        let dial = Arc::new(move |peer_index| {
             let attempt = dial(peer_index);
             async { Ok(Box::new(attempt.await?) as Box<dyn Stream>) }.boxed()
-        }))
+        });
+        Self { dial, delay: None }
     }
 
     /// Dials over TCP. Each attempt of a peer takes the next of `addresses`.
@@ -74,11 +82,15 @@ impl Dialer {
         if round_trip.is_zero() {
             return Ok(self);
         }
-        let delay = StreamDelay::start(round_trip)?;
-        Ok(Self::new(move |peer_index| {
-            let (attempt, delay) = ((self.0)(peer_index), delay.clone());
-            async { Ok(delay.wrap_stream(attempt.await?)) }
-        }))
+        let delay = Some(StreamDelay::start(round_trip)?);
+        Ok(Self { delay, ..self })
+    }
+
+    fn apply_delay(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
+        match self.delay.clone() {
+            Some(delay) => Box::new(delay.wrap_stream(stream)),
+            None => stream,
+        }
     }
 }
 
@@ -95,9 +107,14 @@ pub(super) struct Connection {
     rng: StdRng,
     state: State,
     backoff: Duration,
+    listener: Option<Listener>,
+    is_dialing: bool,
+    refuses_second_connection: bool,
+    /// An accepted connection that follows the one that is being closed.
+    replacement: Option<Box<Socket>>,
 }
 
-struct Target {
+pub(super) struct Target {
     dialer: Dialer,
     peer_index: u32,
     peer_key: NodeKey,
@@ -110,7 +127,8 @@ enum State {
     Open(Box<Socket>),
 }
 
-struct Socket {
+pub(super) struct Socket {
+    is_accepted: bool,
     reader: FramedRead<ReadHalf<Box<dyn Stream>>, MessageDecoder>,
     writer: WriteHalf<Box<dyn Stream>>,
     encoder: MessageEncoder,
@@ -136,14 +154,40 @@ impl Connection {
             rng: StdRng::from_seed(seed.derive_bytes(b"dial", peer_index.into())),
             state: State::Offline,
             backoff: Duration::ZERO,
+            listener: None,
+            is_dialing: true,
+            refuses_second_connection: false,
+            replacement: None,
         };
         connection.start_dialing(Duration::ZERO);
         connection
     }
 
+    /// Carries out [`super::ConnectionAction::Listen`], and returns the bound address.
+    pub fn listen(
+        &mut self,
+        address: SocketAddr,
+        is_dialing: bool,
+        refuses_second_connection: bool,
+    ) -> io::Result<SocketAddr> {
+        let address = (self
+            .listener
+            .insert(Listener::bind(address, self.target.clone())?))
+        .address;
+        (self.is_dialing, self.refuses_second_connection) = (is_dialing, refuses_second_connection);
+        if matches!(self.state, State::Dialing(_)) {
+            self.start_dialing(Duration::ZERO);
+        }
+        Ok(address)
+    }
+
     fn start_dialing(&mut self, delay: Duration) {
         let rng = StdRng::from_rng(&mut self.rng);
-        self.state = State::Dialing(self.target.clone().dial_until_connected(delay, rng).boxed());
+        self.state = State::Dialing(match self.replacement.take() {
+            Some(socket) => std::future::ready(socket).boxed(),
+            None if self.is_dialing => self.target.clone().dial_until_connected(delay, rng).boxed(),
+            None => std::future::pending().boxed(),
+        });
     }
 
     /// Closes the connection, and dials again at once or after the current backoff.
@@ -184,10 +228,44 @@ impl Connection {
 
     /// Returns the next event. Cancel-safe.
     pub async fn wait_for_event(&mut self) -> ConnectionEvent {
-        match &mut self.state {
+        loop {
+            let Some(listener) = &mut self.listener else {
+                return self.state.wait_for_event().await;
+            };
+            let accepted = tokio::select! {
+                biased;
+                event = self.state.wait_for_event() => return event,
+                Some(socket) = listener.sockets.recv() => socket,
+            };
+            match &self.state {
+                State::Dialing(_) => {
+                    self.state = State::Open(accepted);
+                    return ConnectionEvent::Opened;
+                }
+                State::Open(current) if self.is_replaceable(current) => {
+                    self.replacement = Some(accepted);
+                    return ConnectionEvent::Closed;
+                }
+                State::Offline | State::Open(_) => {}
+            }
+        }
+    }
+
+    fn is_replaceable(&self, current: &Socket) -> bool {
+        let is_simultaneous =
+            !current.is_accepted && current.opened_at.elapsed() < SIMULTANEOUS_INTERVAL;
+        let has_smaller_id = self.target.peer_key.get_node_id().to_compressed()
+            < self.target.node_id.to_compressed();
+        !(self.refuses_second_connection || is_simultaneous && has_smaller_id)
+    }
+}
+
+impl State {
+    async fn wait_for_event(&mut self) -> ConnectionEvent {
+        match self {
             State::Offline => std::future::pending().await,
             State::Dialing(dial) => {
-                self.state = State::Open(dial.await);
+                *self = State::Open(dial.await);
                 ConnectionEvent::Opened
             }
             State::Open(socket) => loop {
@@ -228,6 +306,22 @@ impl Connection {
 }
 
 impl Socket {
+    fn new(stream: Box<dyn Stream>, session: Session, is_accepted: bool) -> Box<Self> {
+        let (reader, writer) = tokio::io::split(stream);
+        let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
+        ping_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Box::new(Self {
+            is_accepted,
+            reader: FramedRead::new(reader, session.decoder),
+            writer,
+            encoder: session.encoder,
+            unsent_bytes: BytesMut::new(),
+            opened_at: Instant::now(),
+            ping_timer,
+            silent_tick_count: 0,
+        })
+    }
+
     fn queue_message(&mut self, message: Message) {
         if let Err(error) = self.encoder.encode(message, &mut self.unsent_bytes) {
             tracing::error!(%error, "cannot encode a message");
@@ -254,21 +348,22 @@ impl Target {
     }
 
     async fn connect(&self) -> io::Result<Box<Socket>> {
-        let mut stream = timeout(DIAL_TIMEOUT, (self.dialer.0)(self.peer_index)).await??;
+        let stream = timeout(DIAL_TIMEOUT, (self.dialer.dial)(self.peer_index)).await??;
+        let mut stream = self.dialer.apply_delay(stream);
         let handshake = Session::initiate(&mut stream, &self.peer_key, self.node_id);
         let session = (timeout(HANDSHAKE_TIMEOUT, handshake).await?).map_err(io::Error::other)?;
-        let (reader, writer) = tokio::io::split(stream);
-        let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
-        ping_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Box::new(Socket {
-            reader: FramedRead::new(reader, session.decoder),
-            writer,
-            encoder: session.encoder,
-            unsent_bytes: BytesMut::new(),
-            opened_at: Instant::now(),
-            ping_timer,
-            silent_tick_count: 0,
-        }))
+        Ok(Socket::new(stream, session, false))
+    }
+
+    /// Answers the handshake on `stream`, which only the node may have opened.
+    pub async fn accept(&self, stream: TcpStream) -> io::Result<Box<Socket>> {
+        let mut stream = self.dialer.apply_delay(Box::new(stream));
+        let handshake = Session::respond(&mut stream, &self.peer_key);
+        let session = (timeout(HANDSHAKE_TIMEOUT, handshake).await?).map_err(io::Error::other)?;
+        match session.remote_id == self.node_id {
+            true => Ok(Socket::new(stream, session, true)),
+            false => Err(io::Error::other("the initiator is not the node")),
+        }
     }
 }
 

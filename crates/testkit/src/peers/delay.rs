@@ -39,7 +39,7 @@ impl StreamDelay {
         Ok(Self { round_trip, timers })
     }
 
-    /// Returns the delayed end of `stream`, which has just been dialed.
+    /// Returns the delayed end of `stream`, which has just been dialed or accepted.
     pub fn wrap_stream(self, stream: impl Stream + 'static) -> DuplexStream {
         let (delayed, relayed) = tokio::io::duplex(BUFFER_BYTES);
         tokio::spawn(async move {

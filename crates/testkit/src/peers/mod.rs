@@ -1,4 +1,4 @@
-//! Simulated peers: ordinary single-key Lightning nodes that dial the node under test.
+//! Simulated peers: ordinary single-key Lightning nodes that dial the node under test, and can listen.
 //!
 //! They verify every signature and secret with stock libsecp256k1, and use no threshold code. Only
 //! most HTLC signatures of a large commitment go through the product's batch verification instead.
@@ -12,6 +12,7 @@ mod control;
 mod delay;
 mod funding;
 pub(crate) mod keys;
+mod listener;
 pub(crate) mod musig;
 mod peer;
 mod shards;

@@ -178,6 +178,17 @@ impl Peer {
                 } => {
                     self.scripted_drop = Some((message_type, point));
                 }
+                ConnectionAction::Listen {
+                    address,
+                    is_dialing,
+                    refuses_second_connection,
+                } => {
+                    let result =
+                        (self.connection).listen(address, is_dialing, refuses_second_connection);
+                    let result =
+                        result.map_err(|error| format!("cannot listen on {address}: {error}"));
+                    self.events.push(EventKind::Listening(result));
+                }
             },
             Input::Funded {
                 temporary_id,

@@ -14,6 +14,7 @@ mod invalid_input;
 pub mod monitoring;
 mod moved_table;
 mod mutual_close;
+pub mod outbound;
 mod payments;
 pub mod proxy;
 pub mod raw_peer;

@@ -26,7 +26,7 @@ pub use batch::{Batch, Table};
 pub use directory::{Watermark, is_locked, predates_format_4};
 pub use error::StorageError;
 pub use history::{HashedChunk, HistorySummary, SECRETS_PER_PAGE};
-pub use probe::probe_disk;
+pub use probe::{probe_disk, set_sync_delay};
 pub use reader::RecordReader;
 pub use snapshot_file::{read_snapshot, write_snapshot};
 pub use store::Store;

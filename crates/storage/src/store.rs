@@ -93,6 +93,7 @@ impl Store {
         let state = &self.state;
         let mut segment = state.poison_on_error(|| state.records.lock_active_segment())?;
         let operations = state.poison_on_error(|| {
+            crate::probe::apply_sync_delay();
             let operations = segment.commit_batch(batch)?;
             (state.watermark).write_commit_count(segment.get_commit_count())?;
             Ok(operations)

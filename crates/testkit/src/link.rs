@@ -30,6 +30,18 @@ pub struct LinkConditions {
     pub is_partitioned: bool,
 }
 
+/// The directions in which a link delivers nothing, besides [`LinkConditions::is_partitioned`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Partition {
+    /// From the dialer to the target.
+    pub to_target: bool,
+    /// From the target to the dialer.
+    pub from_target: bool,
+}
+
+/// Tells whether a partition affects one direction.
+type CutCheck = fn(Partition) -> bool;
+
 /// A listener on loopback that relays each connection to one target. Dropping it closes them.
 pub struct ShapedLink {
     address: SocketAddr,
@@ -44,6 +56,7 @@ impl ShapedLink {
         let shared = Arc::new(Shared {
             state: Mutex::new(State {
                 conditions,
+                partition: Partition::default(),
                 rng: SmallRng::seed_from_u64(seed),
                 is_stopped: false,
                 sockets: Vec::new(),
@@ -63,6 +76,12 @@ impl ShapedLink {
     /// Replaces the conditions. Segments in flight keep their delay.
     pub fn set_conditions(&self, conditions: LinkConditions) {
         self.shared.state.lock().conditions = conditions;
+        self.shared.changed.notify_all();
+    }
+
+    /// Replaces the partition. A new connection needs both directions.
+    pub fn set_partition(&self, partition: Partition) {
+        self.shared.state.lock().partition = partition;
         self.shared.changed.notify_all();
     }
 }
@@ -88,6 +107,7 @@ struct Shared {
 
 struct State {
     conditions: LinkConditions,
+    partition: Partition,
     rng: SmallRng,
     is_stopped: bool,
     sockets: Vec<std::sync::Weak<TcpStream>>,
@@ -100,9 +120,9 @@ impl Shared {
         (state.conditions.round_trip + state.conditions.jitter.mul_f64(fraction)) / 2
     }
 
-    fn wait_until_connected(&self) {
+    fn wait_until_connected(&self, is_cut: CutCheck) {
         self.changed.wait_while(&mut self.state.lock(), |state| {
-            state.conditions.is_partitioned && !state.is_stopped
+            (state.conditions.is_partitioned || is_cut(state.partition)) && !state.is_stopped
         });
     }
 
@@ -154,14 +174,18 @@ fn relay_connection(client: TcpStream, target: SocketAddr, shared: &Arc<Shared>)
     let client = shared.register_socket(client)?;
     // The TCP handshake takes one round trip.
     thread::sleep(shared.draw_one_way_delay() * 2);
-    shared.wait_until_connected();
+    shared.wait_until_connected(|partition| partition.to_target || partition.from_target);
     let server = shared.register_socket(TcpStream::connect(target)?)?;
-    for (source, destination) in [(&client, &server), (&server, &client)] {
+    let directions: [(_, _, CutCheck); 2] = [
+        (&client, &server, |partition| partition.to_target),
+        (&server, &client, |partition| partition.from_target),
+    ];
+    for (source, destination, is_cut) in directions {
         let (sender, receiver) = sync_channel(MAX_QUEUED_SEGMENT_COUNT);
         let (source, reader_shared) = (Arc::clone(source), Arc::clone(shared));
         spawn_thread(move || read_segments(&source, &sender, &reader_shared))?;
         let (destination, writer_shared) = (Arc::clone(destination), Arc::clone(shared));
-        spawn_thread(move || deliver_segments(&receiver, &destination, &writer_shared))?;
+        spawn_thread(move || deliver_segments(&receiver, &destination, &writer_shared, is_cut))?;
     }
     Ok(())
 }
@@ -184,10 +208,15 @@ fn read_segments(mut source: &TcpStream, sender: &SyncSender<Segment>, shared: &
 }
 
 /// Delivers in order, so a segment with a short delay waits for its predecessor.
-fn deliver_segments(receiver: &Receiver<Segment>, mut destination: &TcpStream, shared: &Shared) {
+fn deliver_segments(
+    receiver: &Receiver<Segment>,
+    mut destination: &TcpStream,
+    shared: &Shared,
+    is_cut: CutCheck,
+) {
     for segment in receiver {
         thread::sleep(segment.deliver_at.saturating_duration_since(Instant::now()));
-        shared.wait_until_connected();
+        shared.wait_until_connected(is_cut);
         if segment.bytes.is_empty() || destination.write_all(&segment.bytes).is_err() {
             break;
         }

@@ -133,6 +133,12 @@ impl ForwardRecord {
     pub fn is_failed_back(&self) -> bool {
         self.commits[INCOMING_REMOVAL].is_some() && self.commits[OUTGOING_ADD].is_none()
     }
+
+    /// Returns when the failure of [`Self::is_failed_back`] was committed.
+    pub fn find_fail_back_time(&self) -> Option<Timestamp> {
+        self.is_failed_back()
+            .then_some(self.commits[INCOMING_REMOVAL]?.time)
+    }
 }
 
 impl History {
@@ -171,12 +177,20 @@ impl History {
     /// incoming HTLC was irrevocably removed.
     pub fn list_forward_latencies(&self) -> Vec<Duration> {
         let measure_forward = |forward: &ForwardRecord| {
-            let mut arrivals = Vec::new();
-            self.append_arrivals(forward, &mut arrivals);
-            let removal = arrivals.get(INCOMING_REMOVAL)?;
-            Some((removal.start + removal.get_latency()?).duration_since(forward.scheduled_at?))
+            Some(
+                self.find_forward_end(forward)?
+                    .duration_since(forward.scheduled_at?),
+            )
         };
         self.forwards.iter().filter_map(measure_forward).collect()
+    }
+
+    /// Returns when the incoming HTLC of a timed `forward` was irrevocably removed, unless it was refused.
+    pub fn find_forward_end(&self, forward: &ForwardRecord) -> Option<Timestamp> {
+        let mut arrivals = Vec::new();
+        self.append_arrivals(forward, &mut arrivals);
+        let removal = arrivals.get(INCOMING_REMOVAL)?;
+        Some(removal.start + removal.get_latency()?)
     }
 
     fn append_arrivals(&self, forward: &ForwardRecord, arrivals: &mut Vec<Arrival>) {

@@ -99,7 +99,7 @@ pub fn list_outages(
         let is_faulty = |voter: &u8| {
             VoterFaults::combine(active(), *voter, workload.device_count) != VoterFaults::default()
         };
-        if active().any(|kind| *kind == FaultKind::NodeRestart)
+        if active().any(|kind| matches!(kind, FaultKind::NodeRestart | FaultKind::NodeFault(_)))
             || (0..voter_count).filter(is_faulty).count() > tolerated_count
         {
             outages.push((pair[0].at_s, pair[1].at_s));

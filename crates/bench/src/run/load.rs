@@ -47,7 +47,7 @@ pub struct Load<'a> {
 
 impl Load<'_> {
     /// Runs the arrivals and the faults, drains, and ends all faults. Returns the times of each
-    /// `reconnect_all` and of each launch of a node.
+    /// `reconnect_all`, each `node_fault` and each launch of a node.
     pub async fn run(&mut self) -> Result<Vec<Timestamp>, BenchError> {
         let (heal, healed) = oneshot::channel();
         let injector = AbortOnDropHandle::new(tokio::spawn(inject_faults(
@@ -256,7 +256,7 @@ async fn inject_faults(
         } else if !kind.is_instantaneous() {
             report_progress(&progress, start, &format!("fault ended: {kind}"));
         }
-        if let (FaultKind::ReconnectAll | FaultKind::Failover, true)
+        if let (FaultKind::ReconnectAll | FaultKind::Failover | FaultKind::NodeFault(_), true)
         | (FaultKind::NodeRestart, false) = (kind, transition.is_start)
         {
             reconnect_times.push(Timestamp::now());

@@ -5,10 +5,12 @@ mod chain;
 mod evidence;
 mod faults;
 mod final_snapshots;
+mod host_pair;
 mod jamming;
 mod limits;
 mod load;
 mod node_link;
+mod outages;
 mod plot;
 mod preload;
 mod probe;
@@ -32,6 +34,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use jamming::JamReport;
+pub use outages::NodeFaultReport;
 pub use recovery::BurstRecovery;
 pub use report::{Latency, ProcessReport, Report};
 pub use resources::ResourceUsage;
@@ -208,10 +211,7 @@ pub async fn run_benchmark(
     if jamming_peers.is_some() {
         setup.establish_peers().await?;
     }
-    target
-        .testbed
-        .call(testbed::Testbed::take_snapshots)
-        .await?;
+    target.testbed.call(testbed::Testbed::prepare_load).await?;
     let setup_s = setup_start.elapsed().as_secs_f64();
     progress(&format!(
         "Every channel has a revoked state and its pending HTLCs ({setup_s:.1} s). The load starts."
@@ -255,6 +255,7 @@ pub async fn run_benchmark(
     progress(
         "The load has ended. Checking the history against the peers, the voters and the ledger.",
     );
+    target.testbed.call(testbed::Testbed::finish_load).await?;
     settle_channels(&mut session).await?;
     let work = evidence::count_work(&session);
     probe::probe_peers(&mut session, workload.get_peer_count()).await?;
@@ -332,6 +333,11 @@ pub async fn run_benchmark(
         released_held_forward_count: session.generator.get_released_count(),
         reconnect_ms: evidence::measure_reconnection(&session, &reconnect_times)
             .map(to_milliseconds),
+        outage_ms: outages::measure_outage_ms(
+            &evidence.history,
+            start..start + workload.get_duration(),
+        ),
+        node_faults: outages::report_node_faults(&evidence.history, workload, start),
         rotation_ms: rotation_time.map(to_milliseconds),
         catch_up_ms: catch_up_times.voting.map(to_milliseconds),
         history_copy_ms: catch_up_times.history.map(to_milliseconds),

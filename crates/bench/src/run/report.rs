@@ -8,7 +8,7 @@ use lnquorum_admin::audit::AuditReport;
 use serde::Serialize;
 
 use super::resources::ResourceUsage;
-use super::{BurstRecovery, JamReport};
+use super::{BurstRecovery, JamReport, NodeFaultReport};
 use crate::checker::{Category, Finding};
 use crate::load::arrivals::ARRIVALS_PER_FORWARD;
 use crate::load::{Arrival, Outcome};
@@ -43,6 +43,9 @@ pub struct Report {
     pub burst: Option<BurstRecovery>,
     /// `None` for a workload without the fault `jam`.
     pub jam: Option<JamReport>,
+    /// The longest time of the load without a completed forward.
+    pub outage_ms: f64,
+    pub node_faults: Vec<NodeFaultReport>,
     pub released_held_forward_count: u64,
     pub failed_channel_count: usize,
     pub lost_update_count: u64,
@@ -212,6 +215,9 @@ impl std::fmt::Display for Report {
         writeln!(formatter, "  the others {}", self.other_channels_latency_ms)?;
         if let Some(burst) = &self.burst {
             writeln!(formatter, "  forwarded  {}", burst.forwarded_latency_ms)?;
+        }
+        for fault in &self.node_faults {
+            writeln!(formatter, "Node fault   {fault}")?;
         }
         for (label, time_ms) in [
             ("Recovery", self.burst.and_then(|burst| burst.recovery_ms)),

@@ -11,8 +11,9 @@ use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name, NodeConfig, NodeLimits
 
 use super::BenchError;
 use super::faults::{VoterFaults, affects_voter};
+use super::host_pair::{HOSTS, HostPair};
 use super::resources::ResourceUsage;
-use crate::workload::{FaultKind, VoterProfile, Workload};
+use crate::workload::{FaultKind, NodeBehavior, VoterProfile, Workload};
 use lnquorum_testkit::cluster::{
     ClusterError, ClusterOptions, LocalCluster, LocalRotation, Process, ReservedPort, Standby,
 };
@@ -29,8 +30,12 @@ pub struct Testbed {
     /// What killed incarnations of each process consumed.
     past_usage: BTreeMap<Process, ResourceUsage>,
     peers_port: ReservedPort,
-    /// Present if the workload has a failover.
+    /// Present if the workload has a `failover` or a `node_fault`.
     pub standby: Option<Standby>,
+    /// Present if it has a `node_fault`.
+    host_pair: Option<HostPair>,
+    /// The index of the host that the last one has hit.
+    faulty_host: usize,
     /// The node that was started last.
     active_node: Process,
     /// After a `replace`: a watchtower's directory with the last roster, and the longest rotation.
@@ -39,8 +44,8 @@ pub struct Testbed {
 
 struct VoterHarness {
     profile: VoterProfile,
-    /// `None` if the link is never shaped; the node then dials the voter directly.
-    link: Option<ShapedLink>,
+    /// One for each host of a [`HostPair`], or else at most one. Without any, the node dials directly.
+    links: Vec<ShapedLink>,
     faults: VoterFaults,
     /// The indexes of the faults that ended when the voter was replaced.
     ended_faults: Vec<usize>,
@@ -69,12 +74,21 @@ impl Testbed {
             past_usage: BTreeMap::new(),
             peers_port: ReservedPort::reserve()?,
             standby: None,
+            host_pair: None,
+            faulty_host: 0,
             active_node: Process::Node,
             rotation: None,
         };
         for voter in 0..testbed.cluster.voter_count() {
             let harness = testbed.prepare_voter(voter)?;
             testbed.voters.push(harness);
+        }
+        if testbed.has_node_fault() {
+            let standby = testbed
+                .standby
+                .insert(Standby::create(&mut testbed.cluster)?);
+            let links = Vec::from_iter(testbed.voters.iter().map(|voter| &voter.links[1]));
+            testbed.host_pair = Some(HostPair::create(&mut testbed.cluster, standby, &links)?);
         }
         testbed.cluster.start_all()?;
         let mut arguments = vec![
@@ -92,9 +106,9 @@ impl Testbed {
             "--no-close-on-error".into(),
         ];
         if (workload.faults.iter()).any(|fault| fault.kind == FaultKind::Failover) {
-            let standby = testbed
-                .standby
-                .insert(Standby::create(&mut testbed.cluster)?);
+            testbed.standby = Some(Standby::create(&mut testbed.cluster)?);
+        }
+        if let Some(standby) = &testbed.standby {
             arguments.push(format!("--node={}", standby.config.peer_listen));
         }
         arguments.extend(uses_anchors.then(|| "--anchors".into()));
@@ -107,12 +121,26 @@ impl Testbed {
         self.peers_port.address()
     }
 
-    /// Copies the disks of the voters that will be rolled back.
-    pub fn take_snapshots(&mut self) -> Result<(), ClusterError> {
+    /// Starts a standby that waits for a `node_fault`, and copies the disks of the voters that will be
+    /// rolled back.
+    pub fn prepare_load(&mut self) -> Result<(), ClusterError> {
+        if let Some(host_pair) = &self.host_pair {
+            self.cluster.start(Standby::PROCESS)?;
+            host_pair.wait_for_standby()?;
+        }
         for voter in 0..self.cluster.voter_count() {
             if self.has_fault(voter, |kind| matches!(kind, FaultKind::Rollback(_))) {
                 self.cluster.snapshot(Process::Voter(voter))?;
             }
+        }
+        Ok(())
+    }
+
+    /// Waits until a host that a `node_fault` has hit is the standby, and kills it, so that no takeover
+    /// interrupts the checks.
+    pub fn finish_load(&mut self) -> Result<(), ClusterError> {
+        if let Some(host_pair) = &self.host_pair {
+            self.kill_process(host_pair.wait_for_standby()?);
         }
         Ok(())
     }
@@ -162,7 +190,7 @@ impl Testbed {
             }
             let harness = &mut self.voters[usize::from(voter)];
             let previous = std::mem::replace(&mut harness.faults, faults);
-            if let Some(link) = &harness.link {
+            for link in &harness.links {
                 link.set_conditions(build_conditions(&harness.profile, &faults));
             }
             if !faults.is_down {
@@ -189,6 +217,9 @@ impl Testbed {
                 .take()
                 .map_or(Duration::ZERO, |(_, time)| time);
             self.rotation = Some((directory, earlier.max(started_at.elapsed())));
+        }
+        if let FaultKind::NodeFault(behavior) = kind {
+            self.apply_node_fault(behavior, is_start)?;
         }
         if kind == FaultKind::Failover && is_start {
             self.active_node = match self.active_node {
@@ -244,6 +275,30 @@ impl Testbed {
         usage
     }
 
+    fn apply_node_fault(
+        &mut self,
+        behavior: NodeBehavior,
+        is_start: bool,
+    ) -> Result<(), ClusterError> {
+        let Some(host_pair) = &self.host_pair else {
+            return Ok(());
+        };
+        if is_start {
+            self.faulty_host = host_pair.find_active_host()?;
+        }
+        let host = self.faulty_host;
+        let links = self.voters.iter().map(|voter| &voter.links[host]);
+        host_pair.apply_behavior(&mut self.cluster, host, links, behavior, is_start)?;
+        if is_start && behavior == NodeBehavior::Crash {
+            self.kill_process(HOSTS[host]);
+        }
+        Ok(())
+    }
+
+    fn has_node_fault(&self) -> bool {
+        (self.workload.faults.iter()).any(|fault| matches!(fault.kind, FaultKind::NodeFault(_)))
+    }
+
     fn prepare_voter(&mut self, voter: VoterIndex) -> Result<VoterHarness, ClusterError> {
         let profile = match voter.checked_sub(self.workload.device_count) {
             None => self.workload.get_device_profile(voter),
@@ -253,14 +308,18 @@ impl Testbed {
         let conditions = build_conditions(&profile, &faults);
         let is_link_fault =
             |kind: &FaultKind| matches!(kind, FaultKind::Slow { .. } | FaultKind::Partition(_));
-        let mut link = None;
-        if conditions != LinkConditions::default() || self.has_fault(voter, is_link_fault) {
-            let seed = self.workload.seed.wrapping_add(voter.into());
-            let link = link.insert(ShapedLink::start(
-                self.cluster.get_voter_address(voter),
-                conditions,
-                seed,
-            )?);
+        let is_shaped =
+            conditions != LinkConditions::default() || self.has_fault(voter, is_link_fault);
+        let link_count = if self.has_node_fault() {
+            HOSTS.len()
+        } else {
+            is_shaped.into()
+        };
+        let seed = self.workload.seed.wrapping_add(voter.into());
+        let address = self.cluster.get_voter_address(voter);
+        let links = (0..link_count).map(|_| ShapedLink::start(address, conditions, seed));
+        let links = links.collect::<Result<Vec<_>, _>>()?;
+        if let Some(link) = links.first() {
             self.cluster.set_dial_address(voter, link.get_address())?;
         }
         let mut arguments = vec![
@@ -280,7 +339,7 @@ impl Testbed {
         }
         Ok(VoterHarness {
             profile,
-            link,
+            links,
             faults,
             ended_faults: Vec::new(),
         })

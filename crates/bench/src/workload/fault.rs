@@ -52,6 +52,8 @@ pub enum FaultKind {
     NodeRestart,
     /// Starts a new process on the other of two node directories, and leaves the active one running.
     Failover,
+    /// Hits the active node while a standby waits, and restores its host at the end.
+    NodeFault(NodeBehavior),
     /// Every peer drops its connection and reconnects at once.
     ReconnectAll,
     /// The node force-closes channels.
@@ -69,6 +71,26 @@ pub enum FaultKind {
         /// How many. They are in addition to the workload's peers.
         peer_count: u32,
     },
+}
+
+/// What a `node_fault` does to the active node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum NodeBehavior {
+    /// SIGKILL, and a restart at the end.
+    Crash,
+    /// SIGSTOP, and SIGCONT at the end.
+    Pause,
+    /// Silently drops its traffic with the voters and the other host.
+    Partition,
+    /// Drops only what it would receive from those.
+    OneWayPartition,
+    /// Delays each of its durable writes.
+    SlowDisk {
+        /// The added delay.
+        delay_ms: f64,
+    },
+    /// Once: an operator's `handover`.
+    Handover,
 }
 
 /// The voters that a fault affects.
@@ -98,7 +120,11 @@ impl FaultKind {
 
     /// Returns whether the fault acts on processes or links, which only a local cluster allows.
     pub fn needs_testbed(&self) -> bool {
-        self.get_voters().is_some() || matches!(self, Self::NodeRestart | Self::Failover)
+        self.get_voters().is_some()
+            || matches!(
+                self,
+                Self::NodeRestart | Self::Failover | Self::NodeFault(_)
+            )
     }
 
     /// Returns how many channels the fault closes.
@@ -117,6 +143,7 @@ impl FaultKind {
             self,
             Self::Rollback(_)
                 | Self::Failover
+                | Self::NodeFault(NodeBehavior::Handover)
                 | Self::Replace(_)
                 | Self::ReconnectAll
                 | Self::ForceClose { .. }
@@ -151,6 +178,14 @@ impl std::fmt::Display for FaultKind {
             Self::Jam { peer_count } => write!(formatter, "{peer_count} new peer(s) hold forwards"),
             Self::NodeRestart => write!(formatter, "node killed"),
             Self::Failover => write!(formatter, "failover to the other node"),
+            Self::NodeFault(behavior) => formatter.write_str(match behavior {
+                NodeBehavior::Crash => "active node killed",
+                NodeBehavior::Pause => "active node paused",
+                NodeBehavior::Partition => "active node partitioned",
+                NodeBehavior::OneWayPartition => "active node can only send",
+                NodeBehavior::SlowDisk { .. } => "slow disk on the active node",
+                NodeBehavior::Handover => "handover to the standby",
+            }),
             Self::ReconnectAll => write!(formatter, "all peers reconnect"),
             Self::ForceClose { channel_count } => {
                 write!(formatter, "force close of {channel_count} channel(s)")
@@ -206,6 +241,25 @@ impl Fault {
                     usize::from(workload.threshold) - 1,
                 )
             }
+            FaultKind::NodeFault(behavior) => {
+                let is_conflict = |other: &Self| match other.kind {
+                    FaultKind::Failover | FaultKind::NodeRestart | FaultKind::Replace(_) => true,
+                    FaultKind::NodeFault(_) => {
+                        !std::ptr::eq(self, other)
+                            && (self.at_s..=self.get_end_s()).contains(&other.at_s)
+                    }
+                    _ => false,
+                };
+                if workload.faults.iter().any(is_conflict) {
+                    return Err("a `node_fault` cannot overlap another, nor share a workload with `failover`, `node_restart` or `replace`".into());
+                }
+                match behavior {
+                    NodeBehavior::SlowDisk { delay_ms } => {
+                        check_range("delay_ms", delay_ms, 0.0, MAX_DELAY_MS)
+                    }
+                    _ => Ok(()),
+                }
+            }
             FaultKind::Jam { peer_count } => {
                 check_range("peer_count", peer_count, 1, MAX_JAMMING_PEER_COUNT)
             }
@@ -226,11 +280,23 @@ enum KindName {
     Lie,
     NodeRestart,
     Failover,
+    NodeFault,
     ReconnectAll,
     Replace,
     ForceClose,
     PeerBreach,
     Jam,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum NodeBehaviorName {
+    Crash,
+    Pause,
+    Partition,
+    OneWayPartition,
+    SlowDisk,
+    Handover,
 }
 
 #[derive(Deserialize)]
@@ -244,7 +310,7 @@ struct FaultTable {
     #[serde(default)]
     witnesses: Vec<u8>,
     delay_ms: Option<f64>,
-    behavior: Option<LieBehavior>,
+    behavior: Option<String>,
     channel_count: Option<u32>,
     peer_count: Option<u32>,
 }
@@ -258,6 +324,10 @@ impl TryFrom<FaultTable> for Fault {
             value
                 .take()
                 .ok_or_else(|| format!("this kind of fault requires {key}"))
+        }
+        fn parse_name<T: serde::de::DeserializeOwned>(name: String) -> Result<T, String> {
+            T::deserialize(toml::Value::String(name))
+                .map_err(|error| format!("behavior: {}", error.message()))
         }
         let has_voters = !(table.devices.is_empty() && table.witnesses.is_empty());
         let mut voters = has_voters.then_some(VoterSelection {
@@ -277,13 +347,25 @@ impl TryFrom<FaultTable> for Fault {
             KindName::Rollback => FaultKind::Rollback(take_voters()?),
             KindName::Lie => FaultKind::Lie {
                 voters: take_voters()?,
-                behavior: take_value(&mut table.behavior, "behavior")?,
+                behavior: parse_name(take_value(&mut table.behavior, "behavior")?)?,
             },
             KindName::Jam => FaultKind::Jam {
                 peer_count: take_value(&mut table.peer_count, "peer_count")?,
             },
             KindName::NodeRestart => FaultKind::NodeRestart,
             KindName::Failover => FaultKind::Failover,
+            KindName::NodeFault => FaultKind::NodeFault(
+                match parse_name(take_value(&mut table.behavior, "behavior")?)? {
+                    NodeBehaviorName::Crash => NodeBehavior::Crash,
+                    NodeBehaviorName::Pause => NodeBehavior::Pause,
+                    NodeBehaviorName::Partition => NodeBehavior::Partition,
+                    NodeBehaviorName::OneWayPartition => NodeBehavior::OneWayPartition,
+                    NodeBehaviorName::SlowDisk => NodeBehavior::SlowDisk {
+                        delay_ms: take_value(&mut table.delay_ms, "delay_ms")?,
+                    },
+                    NodeBehaviorName::Handover => NodeBehavior::Handover,
+                },
+            ),
             KindName::ReconnectAll => FaultKind::ReconnectAll,
             KindName::Replace => FaultKind::Replace(take_voters()?),
             KindName::ForceClose => FaultKind::ForceClose {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-pub use fault::{Fault, FaultKind, LieBehavior, VoterSelection};
+pub use fault::{Fault, FaultKind, LieBehavior, NodeBehavior, VoterSelection};
 
 /// The BOLT 2 limit on HTLCs in one direction of a channel.
 pub const MAX_HTLC_COUNT_PER_DIRECTION: u32 = 483;

@@ -28,6 +28,8 @@ mod sim_fee_outputs;
 #[cfg(feature = "sim")]
 mod sim_ledger;
 #[cfg(feature = "sim")]
+mod sim_node;
+#[cfg(feature = "sim")]
 mod sim_peers;
 #[cfg(feature = "sim")]
 mod sim_voter;
@@ -107,6 +109,9 @@ pub enum Command {
     /// Run the simulated regtest ledger.
     #[cfg(feature = "sim")]
     SimLedger(sim_ledger::Args),
+    /// Run a node whose disk can be made slow.
+    #[cfg(feature = "sim")]
+    SimNode(sim_node::Args),
     /// Run simulated single-key peers that dial a node.
     #[cfg(feature = "sim")]
     SimPeers(sim_peers::Args),
@@ -131,7 +136,7 @@ impl Command {
         match self {
             Self::Node(_) | Self::Gateway(_) => true,
             #[cfg(feature = "sim")]
-            Self::SimVoter(_) | Self::SimPeers(_) => true,
+            Self::SimNode(_) | Self::SimVoter(_) | Self::SimPeers(_) => true,
             _ => false,
         }
     }
@@ -177,6 +182,8 @@ impl Command {
             Self::SimFeeOutputs(args) => sim_fee_outputs::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),
+            #[cfg(feature = "sim")]
+            Self::SimNode(args) => sim_node::run(args),
             #[cfg(feature = "sim")]
             Self::SimPeers(args) => sim_peers::run(args),
             #[cfg(feature = "sim")]

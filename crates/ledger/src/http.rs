@@ -1,6 +1,10 @@
 //! The HTTP transport, with bitcoind's authentication methods.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use base64::Engine;
 use bytes::Bytes;
@@ -35,6 +39,9 @@ pub struct RpcConfig {
     /// because bitcoind rewrites it at every start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cookie_file: Option<PathBuf>,
+    /// Further bitcoinds, which are trusted as much. One of them serves while this one fails or lags.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fallbacks: Vec<RpcConfig>,
 }
 
 impl RpcConfig {
@@ -44,6 +51,12 @@ impl RpcConfig {
             url: url.into(),
             ..Self::default()
         }
+    }
+
+    /// Makes each relative `cookie_file` relative to `directory`.
+    pub fn resolve_cookie_files(&mut self, directory: &Path) {
+        self.cookie_file = self.cookie_file.take().map(|file| directory.join(file));
+        (self.fallbacks.iter_mut()).for_each(|fallback| fallback.resolve_cookie_files(directory));
     }
 }
 

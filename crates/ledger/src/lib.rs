@@ -24,6 +24,7 @@ mod progress;
 mod replay;
 mod rescan;
 mod rpc;
+mod server_pool;
 mod service;
 mod snapshot;
 mod spend_search;

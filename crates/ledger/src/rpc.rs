@@ -16,7 +16,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{RpcConfig, http::HttpTransport, mempool_index::MempoolIndex};
+use crate::{RpcConfig, http::HttpTransport, mempool_index::MempoolIndex, server_pool::ServerPool};
 
 const MAX_BATCH_CALL_COUNT: usize = 1000;
 const MAX_COALESCED_CALL_COUNT: usize = 32;
@@ -85,6 +85,11 @@ pub trait RpcTransport: fmt::Debug + Send + Sync {
     /// Sends the JSON of one call or batch, and returns the JSON of its response. The client drops
     /// the future after its timeout.
     fn exchange(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>>;
+
+    /// Returns how often another server has taken the place of the one that gets the requests.
+    fn get_switch_count(&self) -> u64 {
+        0
+    }
 }
 
 /// An asynchronous bitcoind client. Clones share one connection pool.
@@ -143,7 +148,17 @@ impl Response {
 impl RpcClient {
     /// Creates a client. It connects at the first call.
     pub fn new(config: &RpcConfig) -> Result<Self, RpcError> {
-        Ok(Self::build(Arc::new(HttpTransport::new(config)?), None))
+        if config.fallbacks.is_empty() {
+            return Ok(Self::build(Arc::new(HttpTransport::new(config)?), None));
+        }
+        let servers = (std::iter::once(config).chain(&config.fallbacks)).map(|server| {
+            Ok((
+                server.url.clone(),
+                Arc::new(HttpTransport::new(server)?) as _,
+            ))
+        });
+        let pool = ServerPool::new(servers.collect::<Result<_, RpcError>>()?);
+        Ok(Self::build(Arc::new(pool), None))
     }
 
     /// Creates a client that uses no thread, file or clock but Tokio's, so that it and its
@@ -179,6 +194,11 @@ impl RpcClient {
             Some(epoch) => epoch.elapsed(),
             None => UNIX_EPOCH.elapsed().unwrap_or_default(),
         }
+    }
+
+    /// See [`RpcTransport::get_switch_count`].
+    pub(crate) fn get_switch_count(&self) -> u64 {
+        self.transport.get_switch_count()
     }
 
     /// Runs `work` on the blocking pool, or inline if the client is deterministic.

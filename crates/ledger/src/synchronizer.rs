@@ -68,6 +68,7 @@ async fn synchronize_repeatedly(shared: &Shared) {
         grace_deadline: Instant::now() + WALLET_SCAN_GRACE_PERIOD,
         has_changes: false,
         is_version_checked: false,
+        switch_count: 0,
     };
     loop {
         let error = synchronizer.synchronize().await.err();
@@ -103,11 +104,20 @@ struct Synchronizer<'a> {
     has_changes: bool,
     /// Reset by a failed pass, because the server may have been replaced.
     is_version_checked: bool,
+    /// That of the transport at the last pass.
+    switch_count: u64,
 }
 
 impl Synchronizer<'_> {
     async fn synchronize(&mut self) -> Result<(), SyncError> {
         let shared = self.shared;
+        let switch_count = shared.rpc.get_switch_count();
+        if std::mem::replace(&mut self.switch_count, switch_count) != switch_count {
+            // A failed pass discards the look-ups in progress, and repeats the checks of the server.
+            return Err(
+                crate::RpcError::Unreachable("switching to another bitcoind".into()).into(),
+            );
+        }
         let request_count = shared.state.read().sync_request_count;
         // A server that does not report its version is followed, as after any other optional call.
         if !self.is_version_checked

@@ -194,6 +194,13 @@ fn is_unset(ledger: &RpcConfig) -> bool {
 }
 
 pub(crate) fn check_ledger_url(ledger: &RpcConfig) -> Result<(), String> {
+    for (index, fallback) in ledger.fallbacks.iter().enumerate() {
+        if !fallback.url.starts_with("http://") || !fallback.fallbacks.is_empty() {
+            return Err(format!(
+                "ledger.fallbacks[{index}] needs a url of the form http://host:port, and can have no fallbacks"
+            ));
+        }
+    }
     if ledger.url.starts_with("http://") {
         return Ok(());
     }

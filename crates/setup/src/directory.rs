@@ -69,7 +69,7 @@ impl VoterDirectory {
             .validate()
             .and_then(|()| config.check_roster(&manifest_file.roster))
             .map_err(|reason| SetupError::from_invalid_file(&path, reason))?;
-        config.ledger.cookie_file = config.ledger.cookie_file.map(|file| directory.join(file));
+        config.ledger.resolve_cookie_files(directory);
         Ok(Self {
             name: keys.name,
             config,
@@ -118,7 +118,7 @@ impl CoordinatorDirectory {
         config
             .validate(&list_voter_names(&manifest))
             .map_err(|reason| SetupError::from_invalid_file(&path, reason))?;
-        config.ledger.cookie_file = config.ledger.cookie_file.map(|file| directory.join(file));
+        config.ledger.resolve_cookie_files(directory);
         Ok(Self {
             name,
             config,

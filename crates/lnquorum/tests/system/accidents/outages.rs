@@ -97,6 +97,36 @@ async fn device_that_is_cut_off_from_its_ledger_does_not_accuse_the_node() {
 }
 
 #[tokio::test]
+async fn node_and_voters_continue_with_their_second_bitcoind() {
+    let mut first_ledger = None;
+    let prepare = |cluster: &mut LocalCluster| {
+        let second = cluster.get_ledger_config();
+        let address = second.url.trim_start_matches("http://").parse().unwrap();
+        let link = ShapedLink::start(address, LinkConditions::default(), 0).unwrap();
+        let mut ledger = second.clone();
+        ledger.url = format!("http://{}", first_ledger.insert(link).get_address());
+        ledger.fallbacks = vec![second];
+        for voter in 0..cluster.voter_count() {
+            (cluster.edit_voter_config(voter, |config| config.ledger = ledger.clone())).unwrap();
+        }
+        (cluster
+            .edit_coordinator_config(lnquorum_setup::Name::Node, |config| config.ledger = ledger))
+        .unwrap();
+    };
+    let fixture = Fixture::start_with(|_| {}, prepare).await;
+    first_ledger
+        .as_ref()
+        .unwrap()
+        .set_conditions(LinkConditions {
+            is_partitioned: true,
+            ..LinkConditions::default()
+        });
+    fixture.ledger.mine(1).await.unwrap();
+    crate::node::fixture::wait_for_all_voters(&fixture.control, &fixture.ledger).await;
+    fixture.check_forwarding().await;
+}
+
+#[tokio::test]
 async fn request_that_a_partition_has_delayed_does_not_accuse_the_node() {
     let port = ReservedPort::reserve().unwrap();
     let prepare = |cluster: &mut LocalCluster| {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::election::{Election, Role};
+use crate::election::{Election, HostState, Role};
 
 /// The election of a process, which remembers earlier epochs for its backoff. Clones share it.
 #[derive(Clone)]
@@ -78,6 +78,11 @@ impl ProcessState {
         drop(election);
         if is_changed {
             let epoch = state.epoch.map(|epoch| epoch.number);
+            // A new standby has no answers yet.
+            let state = HostState {
+                obstacle: None,
+                ..state
+            };
             tracing::info!(epoch, "this host is now: {state}");
         }
         output

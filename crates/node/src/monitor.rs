@@ -109,7 +109,7 @@ pub(crate) async fn follow_availability(node: Arc<Node>) {
     {
         if !wait_for_quorum(&node).await {
             let connections = node.registry.list_connections();
-            if !connections.is_empty() {
+            if !connections.is_empty() && !node.client.is_yielding() {
                 tracing::warn!(
                     peer_count = connections.len(),
                     "no update quorum: disconnecting the peers"

@@ -27,6 +27,13 @@ impl Backoff {
         }
     }
 
+    /// Records the `age` that the process of `epoch` reports. This host may have seen it begin late.
+    pub fn record_age(&mut self, epoch: Epoch, age: Duration, now: Duration) {
+        if Some(epoch.number) == self.highest_number {
+            self.started_at = self.started_at.min(now.checked_sub(age));
+        }
+    }
+
     /// Returns the number for a claim. It uses no wall clock, so that a delayed claim does not rank
     /// above a later one.
     pub fn compute_next_number(&self, base_timeout: Duration, now: Duration) -> u64 {

@@ -12,6 +12,8 @@ pub struct HostMessage {
     pub(crate) state: HostState,
     /// Whether the sender has stopped for a handover.
     pub(crate) requests_claim: bool,
+    /// How long the sender has run since it has claimed `state.epoch`, without its stalls.
+    pub(crate) epoch_age_ms: u64,
     /// The sender's monotonic time.
     pub(crate) time_ms: u64,
     /// The `time_ms` of the last message that the sender has received.

@@ -72,6 +72,8 @@ pub(crate) struct Election {
     pub is_takeover_requested: bool,
     healthy_since: Option<Duration>,
     next_yield_at: Duration,
+    /// In the time of [`HostHealth::get_observed_time`].
+    claimed_at: Duration,
     other_host: Option<HostMessage>,
 }
 
@@ -109,6 +111,7 @@ impl Election {
             is_takeover_requested: false,
             healthy_since: None,
             next_yield_at: Duration::ZERO,
+            claimed_at: Duration::ZERO,
             other_host: None,
         }
     }
@@ -180,6 +183,7 @@ impl Election {
             return;
         };
         self.backoff.record_epoch(epoch, now);
+        (self.backoff).record_age(epoch, Duration::from_millis(message.epoch_age_ms), now);
         if message.state.role == Role::Active && self.get_epoch().is_some_and(|own| own < epoch) {
             self.phase = Phase::Replaced;
         }
@@ -199,6 +203,7 @@ impl Election {
                     process_id: self.rules.process_id,
                 };
                 self.backoff.record_epoch(epoch, now);
+                self.claimed_at = self.health.get_observed_time();
                 self.phase = Phase::Claiming {
                     epoch,
                     deadline: now + CLAIM_TIMEOUT.max(self.rules.timeout),
@@ -276,6 +281,7 @@ impl Election {
                     ..
                 }
             ),
+            epoch_age_ms: (self.health.get_observed_time() - self.claimed_at).as_millis() as u64,
             time_ms: now.as_millis() as u64,
             echoed_time_ms: self.other_host.map(|message| message.time_ms),
         }

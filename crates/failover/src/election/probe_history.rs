@@ -15,7 +15,7 @@ const MAX_LEDGER_PROBE_DURATION: Duration = Duration::from_secs(5);
 pub(crate) struct HostHealth {
     /// By [`Resource`].
     probes: [Probes; 2],
-    /// The time of `probes`, which omits the pauses of this process and the steps of its clock.
+    /// The time of `probes`.
     observed_time: Duration,
     advanced_at: Duration,
 }
@@ -70,6 +70,11 @@ impl HostHealth {
     pub(super) fn advance(&mut self, now: Duration) {
         let step = now.saturating_sub(std::mem::replace(&mut self.advanced_at, now));
         self.observed_time += step.min(MAX_OBSERVED_STEP);
+    }
+
+    /// Returns a time that omits the pauses of this process and the steps of its clock.
+    pub(super) fn get_observed_time(&self) -> Duration {
+        self.observed_time
     }
 
     /// Returns a resource whose latest probe has failed or is slow.

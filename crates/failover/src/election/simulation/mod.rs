@@ -293,6 +293,20 @@ fn backoff_outlasts_a_stall_after_each_takeover() {
     });
 }
 
+/// A paused host sees each epoch begin 11 s late.
+#[test]
+fn pauses_every_20_s_raise_no_timeout() {
+    run_seeds(|world, mut active| {
+        for _ in 0..6 {
+            world.hosts[active].paused_until_ms = world.now_ms + 12_000;
+            active = 1 - active;
+            measure_takeover(world, active, 1300)?;
+            world.run_for(18_700);
+        }
+        Ok(0)
+    });
+}
+
 #[test]
 fn host_with_a_slow_disk_yields() {
     run_seeds(|world, active| {

@@ -430,3 +430,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "New HTLCs have been suspended for an hour." }
+  - interval: 1m
+    input_series:
+      - { series: 'lnquorum_failover_standby_ready{instance="node"}', values: 1+0x70 0+0x80 }
+    alert_rule_test:
+      - { alertname: LnquorumNoStandby, eval_time: 70m }
+      - alertname: LnquorumNoStandby
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "No standby is ready, so a failure of the active host can stop all forwards." }
+  - interval: 1m
+    input_series:
+      - { series: 'lnquorum_failover_degraded{instance="node"}', values: 0+0x70 1+0x80 }
+    alert_rule_test:
+      - { alertname: LnquorumHostDegraded, eval_time: 70m }
+      - alertname: LnquorumHostDegraded
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: node }
+            exp_annotations: { summary: "The disk or the bitcoind of node does not work." }

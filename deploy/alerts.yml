@@ -99,6 +99,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} reaches no update quorum. Nothing is forwarded."
+      - alert: LnquorumNoStandby
+        expr: max(lnquorum_failover_standby_ready) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No standby is ready, so a failure of the active host can stop all forwards."
+      - alert: LnquorumHostDegraded
+        expr: lnquorum_failover_degraded == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk or the bitcoind of {{ $labels.instance }} does not work."
       - alert: LnquorumCoordinatorCannotClose
         expr: lnquorum_coordinator_close_margin < 0
         for: 1m

@@ -179,7 +179,12 @@ fn parse_peer_message(bytes: &[u8]) {
     }
 }
 
+/// Also what the two hosts of a node and their commands exchange.
 fn parse_relay_message(bytes: &[u8]) {
+    let _ = borsh::from_slice::<lnquorum_failover::HostMessage>(bytes);
+    let _ = borsh::from_slice::<lnquorum_failover::Command>(bytes);
+    let _ =
+        borsh::from_slice::<lnquorum_failover::HostStatus>(bytes).map(|status| status.to_string());
     if let Ok(relay::Message::Get(name)) = borsh::from_slice(bytes) {
         let name = name.to_string();
         let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-');

@@ -108,7 +108,7 @@ fn record_stages() -> [FileTree; 3] {
         initialize_participant(&root.join(name), exchange_directory, options).unwrap();
     }
     let options = RosterOptions {
-checkpoint: None,
+        checkpoint: None,
         threshold: Threshold::new(2, 3).unwrap(),
         witness_count: 1,
         network: Network::Regtest,

@@ -242,6 +242,13 @@ async fn node_hands_over_on_command_and_without_its_bitcoind() {
 
     drop(ledger_link);
     check_host_forwards(&mut fixture, FIRST).await;
+    let address = read_config(&fixture.cluster, SECOND)
+        .metrics_listen
+        .unwrap();
+    wait_until("the degraded host's metric", async || {
+        (fetch_page(address, "/metrics")?.contains("lnquorum_failover_degraded 1")).then_some(())
+    })
+    .await;
     wait_until("the reason in the status", async || {
         let output = run_on_host(&fixture.cluster, FIRST, "status").await.ok()?;
         (output.contains("standby, not ready: it has no current ledger view")).then_some(())

@@ -157,7 +157,10 @@ async fn empty_fee_reserve_shows_in_the_status_the_log_and_the_metrics() {
     let words = [ALERTS, DASHBOARD]
         .into_iter()
         .flat_map(|text| text.split(is_separator));
-    for name in words.filter(|word| word.starts_with("lnquorum_")) {
+    // The tests of the election check the metrics that a lone host lacks.
+    let is_exported =
+        |word: &&str| word.starts_with("lnquorum_") && !word.starts_with("lnquorum_failover_");
+    for name in words.filter(is_exported) {
         let mut names = metrics
             .lines()
             .flat_map(|line| line.split(is_separator).next());

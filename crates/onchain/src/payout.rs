@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{FeeRate, OutPoint, Script, ScriptBuf, Transaction, Txid};
-use lnquorum_ledger::MempoolEntry;
+use lnquorum_ledger::{AccountOutput, MempoolEntry};
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
     WalletInput, compute_wallet_spend_weight,
@@ -71,6 +71,48 @@ impl Wallet {
         keeps_budgets: bool,
         funding_scripts: &BTreeSet<ScriptBuf>,
     ) -> Result<Drain, OnChainError> {
+        let (mut pass, outputs) =
+            (self.start_pass(destination, accounts, keeps_budgets, funding_scripts)).await?;
+        for &account in accounts {
+            let unspent = (outputs.iter())
+                .filter(|output| output.account == account && output.spending_txid.is_none());
+            let inputs = Vec::from_iter(unspent.map(|output| output.input));
+            for batch in partition_inputs(inputs, pass.feerate, &pass.limits) {
+                let result = pass.pay_unspent_inputs(account, batch).await;
+                pass.drain.errors.extend(result.err());
+            }
+        }
+        while let Some(txid) = pass.spender_txids.pop_front() {
+            let result = pass.bump_spender(txid).await;
+            pass.drain.errors.extend(result.err());
+        }
+        Ok(pass.drain)
+    }
+
+    /// Replaces each payout in the mempool that pays another script than `destination`, and spends no
+    /// further output. So it may run while channels still need the accounts for fees.
+    pub async fn redirect_payouts(&self, destination: &Script) -> Result<Drain, OnChainError> {
+        let funding_scripts = BTreeSet::new();
+        let (mut pass, _) =
+            (self.start_pass(destination, &Account::ALL, false, &funding_scripts)).await?;
+        for txid in std::mem::take(&mut pass.spender_txids) {
+            let spender = self.follower.get_rpc().get_transaction(txid).await?;
+            if is_payout(&spender) && spender.output[0].script_pubkey != *destination {
+                let result = pass.bump_spender(txid).await;
+                pass.drain.errors.extend(result.err());
+            }
+        }
+        Ok(pass.drain)
+    }
+
+    /// Reads the estimate and the outputs of `accounts`, which it also returns.
+    async fn start_pass<'a>(
+        &'a self,
+        destination: &'a Script,
+        accounts: &[Account],
+        keeps_budgets: bool,
+        funding_scripts: &'a BTreeSet<ScriptBuf>,
+    ) -> Result<(DrainPass<'a>, Vec<AccountOutput>), OnChainError> {
         let (rpc, cluster) = (self.follower.get_rpc(), self.backend.get_cluster());
         let limits = self.backend.get_limits();
         let max_feerate = FeeRate::from_sat_per_kwu(limits.max_bump_feerate_per_kw.into());
@@ -95,21 +137,13 @@ impl Wallet {
             drain: Drain::default(),
         };
         pass.drain.outpoints.extend(pass.outputs.keys());
-        for &account in accounts {
-            let unspent = (outputs.iter())
-                .filter(|output| output.account == account && output.spending_txid.is_none());
-            let inputs = Vec::from_iter(unspent.map(|output| output.input));
-            for batch in partition_inputs(inputs, feerate, &pass.limits) {
-                let result = pass.pay_unspent_inputs(account, batch).await;
-                pass.drain.errors.extend(result.err());
-            }
-        }
-        while let Some(txid) = pass.spender_txids.pop_front() {
-            let result = pass.bump_spender(txid).await;
-            pass.drain.errors.extend(result.err());
-        }
-        Ok(pass.drain)
+        Ok((pass, outputs))
     }
+}
+
+fn is_payout(transaction: &Transaction) -> bool {
+    transaction.output.len() == 1
+        && transaction.lock_time.to_consensus_u32() == RecoveryPlan::PAYOUT_LOCK_TIME
 }
 
 impl DrainPass<'_> {
@@ -145,8 +179,7 @@ impl DrainPass<'_> {
         let owned = spent.iter().filter(|(owner, _)| *owner == account);
         let inputs = Vec::from_iter(owned.map(|(_, input)| *input));
         let entry = rpc.get_mempool_entry(txid).await?;
-        let is_payout = original.output.len() == 1
-            && original.lock_time.to_consensus_u32() == RecoveryPlan::PAYOUT_LOCK_TIME;
+        let is_payout = is_payout(&original);
         let parent = self.parents.get(&first_input.outpoint.txid).copied();
         let build_target = |feerate| {
             let target = FeeTarget::new(feerate, Some(&entry), None)?;

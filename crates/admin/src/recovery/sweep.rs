@@ -144,7 +144,7 @@ impl Recovery {
 
         let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
         let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
-        let mut first_drain_height = None;
+        let (mut first_drain_height, mut redirection_height) = (None, None);
         // The number of planned channels that may be open, and the height of its last change.
         let (mut last_unclosed_count, mut last_close_height) = (0, 0);
         let mut unrequested = commitments;
@@ -203,6 +203,15 @@ impl Recovery {
             } else {
                 &[]
             };
+            // The payout of a replaced plan confirms unless it is replaced now.
+            if let Some(plan) = plan
+                && accounts != Account::ALL
+                && ledger.is_wallet_known
+                && redirection_height != height
+                && redirect_payouts(&onchain, &plan.destination, &mut last_error).await
+            {
+                redirection_height = height;
+            }
             if let Some(plan) = plan
                 && !accounts.is_empty()
                 && let Some(height) = height
@@ -439,6 +448,30 @@ fn convert_record(record: &SlotRecord, is_close_requested: bool) -> Option<Chann
         is_close_requested,
         ..ChannelRecord::from_slot_record(record.clone())?
     })
+}
+
+/// Returns whether the mempool is known to have no payout to another script than `destination`.
+/// It logs an error that differs from `last_error`.
+async fn redirect_payouts(
+    onchain: &OnChain,
+    destination: &Script,
+    last_error: &mut Option<String>,
+) -> bool {
+    let error = match onchain.get_wallet().redirect_payouts(destination).await {
+        Ok(drain) => {
+            for txid in drain.payout_txids {
+                tracing::info!(%txid, "replaced a payout to a superseded destination");
+            }
+            drain.errors.into_iter().next()
+        }
+        Err(error) => Some(error),
+    };
+    if let Some(error) = &error
+        && last_error.replace(error.to_string()) != Some(error.to_string())
+    {
+        tracing::warn!(%error, "cannot replace the payouts of an earlier plan; retrying");
+    }
+    error.is_none()
 }
 
 impl fmt::Display for Progress {

@@ -481,7 +481,9 @@ impl Scanner {
                 .lock()
                 .contains_key(&state.slot)
         {
-            verify_funding_spend(spend?, &channel.setup.context.build_funding_output())?;
+            let earlier = self.node.follower.get_spend(&outpoint).into_found();
+            let close = spend.or(earlier.as_ref().map(|spend| &*spend.transaction))?;
+            verify_funding_spend(close, &channel.setup.context.build_funding_output())?;
         }
         let origin = spend.map_or(Origin::Balance, |spend| {
             Origin::Transaction(Consensus(spend.compute_txid()))

@@ -25,6 +25,7 @@ impl ChannelTask {
     pub(super) async fn run_closed(&mut self) {
         if let Some(session) = self.session.take()
             && (!session.queue.is_empty()
+                || (session.claim.is_some() && !session.has_sent_reestablish)
                 || self.get_channel().local_versions.len() > 1
                 || self.get_channel().is_commitment_due(Side::Remote))
         {

@@ -212,7 +212,8 @@ fn advance_index(shared: &Shared, state: &mut State, mut staged: Adoption) -> bo
 
 /// Continues the searches for the staged outpoints after the staged block.
 fn queue_replays(shared: &Shared, state: &mut State, staged: Adoption) {
-    let mut jobs = BTreeMap::new();
+    let (mut jobs, entry_count) = (BTreeMap::new(), staged.entries.len());
+    tracing::info!(entry_count, "adopted index entries of other voters");
     for (key, entry) in staged.entries {
         let EntryKey::Funding {
             outpoint: Consensus(outpoint),

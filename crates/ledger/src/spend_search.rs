@@ -19,7 +19,11 @@ impl RpcClient {
     pub async fn check_new_funding(&self, outpoint: OutPoint) -> Result<(), Refusal> {
         // The confirmation is read first, so that a block between the calls hides no output.
         let is_spent = async {
-            let heights = self.get_confirmation_heights(&[outpoint.txid]).await?;
+            let heights = match self.get_confirmation_heights(&[outpoint.txid]).await {
+                // The search of a process without `txindex` ends at `min_funding_height`.
+                Err(error) if error.is_missing_index() => return Ok(false),
+                result => result?,
+            };
             Ok::<_, RpcError>(
                 !heights.is_empty() && self.get_unspent_outputs(&[outpoint]).await?[0].is_none(),
             )

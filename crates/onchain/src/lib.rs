@@ -258,6 +258,7 @@ impl OnChain {
                     biased;
                     scheduler.clone().run(),
                     scheduler.import_reserve_outputs(),
+                    scheduler.backend.adopt_pruned_entries(&scheduler.follower),
                     scheduler.wallet.tracker.run(),
                     scheduler.wallet.adopt_withdrawals(config.role),
                 );

@@ -167,12 +167,14 @@ impl Scheduler {
             channel.parameters().funding_outpoint,
             record.is_close_requested,
         );
+        let min_funding_height = channel.setup.get_min_funding_height();
         let mut table = self.table.lock();
         let is_new = !table.entries.contains_key(&slot);
         let is_changed = match table.entries.get_mut(&slot) {
             Some(entry) => entry.merge_record(record),
             None => {
-                self.follower.watch_outpoint(funding_outpoint);
+                self.follower
+                    .watch_funding(funding_outpoint, min_funding_height);
                 table.index.insert_funding_outpoint(slot, funding_outpoint);
                 table.entries.insert(
                     slot,

@@ -23,7 +23,7 @@ impl Simulation {
         let process = self.get_machine(voter).process.clone();
         self.get_machine(voter).replies = ReplySchedule::new(Instant::now().into_std());
         if self.plan.has_followers() {
-            let follower = match self.plan.has_light_voters && voter < self.plan.shape.0 {
+            let follower = match self.plan.sources.has_light_voters && voter < self.plan.shape.0 {
                 true => self.start_light_follower(),
                 false => self.start_follower(Some(LedgerHost::Voter(voter)), &process),
             };

@@ -75,8 +75,15 @@ pub enum Suite {
     Protocol,
     /// A generated workload over the public API, against a reference model.
     Workload,
-    /// The same workload, with K light devices.
-    LightWorkload,
+}
+
+/// Where the processes of a run get their blocks. The default is an unpruned bitcoind for each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LedgerSources {
+    /// Whether the first K devices of a workload have no bitcoind.
+    pub has_light_voters: bool,
+    /// Whether every bitcoind keeps 4,096 blocks and has no `txindex`.
+    pub is_pruned: bool,
 }
 
 /// A property that a run broke.
@@ -181,20 +188,27 @@ pub fn run_seeds(
     seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
 ) -> SimulationReport {
+    run_seeds_with(suite, LedgerSources::default(), seeds, thread_count)
+}
+
+/// Like [`run_seeds`], with other `sources`.
+pub fn run_seeds_with(
+    suite: Suite,
+    sources: LedgerSources,
+    seeds: impl Iterator<Item = u64> + Send,
+    thread_count: usize,
+) -> SimulationReport {
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(SimulationReport::default()));
     let take_seed = || seeds.lock().next();
     std::thread::scope(|scope| {
         for _ in 0..thread_count.max(1) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let outcome = match suite {
-                        Suite::Protocol => run_seed(seed),
-                        Suite::Workload => run_workload_seed(seed),
-                        Suite::LightWorkload => run_and_catch_panics(Plan {
-                            has_light_voters: true,
-                            ..Plan::draw_workload(seed)
-                        }),
+                    let plan = match suite {
+                        Suite::Protocol => Plan::draw(seed),
+                        Suite::Workload => Plan::draw_workload(seed),
                     };
+                    let outcome = run_and_catch_panics(Plan { sources, ..plan });
                     report.lock().add_outcome(seed, outcome);
                 }
             });

@@ -60,8 +60,7 @@ pub(super) struct Plan {
     pub has_gateway: bool,
     /// Whether a workload ends with a hostile node, K-1 lying voters and a fee market.
     pub has_fee_market: bool,
-    /// Whether the first K devices have no bitcoind.
-    pub has_light_voters: bool,
+    pub sources: crate::LedgerSources,
 }
 
 impl Plan {
@@ -143,7 +142,7 @@ impl Plan {
             is_workload: false,
             has_gateway: false,
             has_fee_market: false,
-            has_light_voters: false,
+            sources: Default::default(),
         };
         (plan, rng)
     }

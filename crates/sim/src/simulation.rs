@@ -111,7 +111,7 @@ impl Simulation {
                 plan.seed.rotate_left(32) ^ 1 << 63,
             ));
             let mut manifest = keys.cluster.manifest().clone();
-            manifest.roster.checkpoint = (plan.has_light_voters)
+            manifest.roster.checkpoint = (plan.sources.has_light_voters)
                 .then(|| Checkpoint::from_genesis_block(bitcoin::Network::Regtest));
             (manifest.settings.watchtower_keys).push(key.public_identity());
             keys.cluster = Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?);
@@ -119,6 +119,9 @@ impl Simulation {
         }
         let ledger = Ledger::new_deterministic();
         ledger.set_policy(plan.mempool_policy);
+        if plan.sources.is_pruned {
+            ledger.enable_pruning(4096);
+        }
         let create_machine = |voter| {
             let process = CancellationToken::new();
             RefCell::new(Machine {

@@ -164,7 +164,7 @@ async fn watch_fundings(client: &Client, ledger: &Follower) -> Infallible {
             if let Some(state) = client.get_state(slot)
                 && let Some(channel) = &state.channel
             {
-                ledger.watch_outpoint(channel.parameters().funding_outpoint);
+                ledger.watch_channel(channel);
             }
         }
         tokio::time::sleep(WATCH_INTERVAL).await;

@@ -20,6 +20,9 @@ pub struct Args {
     /// Bitcoin Core release whose mempool policy applies: `core31` or `core29`.
     #[arg(long, default_value = "core31")]
     mempool_policy: MempoolPolicy,
+    /// Keep only this many blocks, and no transaction index, as a pruned bitcoind does.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(288..))]
+    retained_block_count: Option<u32>,
 }
 
 /// Serves a new in-memory chain until the process is interrupted, and prints its URL.
@@ -38,6 +41,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let ledger = Ledger::new();
     ledger.set_policy(args.mempool_policy);
+    if let Some(block_count) = args.retained_block_count {
+        ledger.enable_pruning(block_count);
+    }
     super::block_on(async {
         let server = LedgerServer::start(ledger, options).await;
         let server = server.with_context(|| format!("cannot listen on {}", args.listen))?;

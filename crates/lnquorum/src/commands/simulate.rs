@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::ensure;
-use lnquorum_sim::{Suite, run_seeds};
+use lnquorum_sim::{LedgerSources, Suite, run_seeds_with};
 
 /// Runs the voter and client state machines under seeded faults and attacks, and checks the promises.
 #[derive(clap::Args)]
@@ -24,6 +24,9 @@ pub struct Args {
     /// Makes K devices of each workload light voters.
     #[arg(long, requires = "workloads")]
     light_voters: bool,
+    /// Gives every process a pruned bitcoind without txindex.
+    #[arg(long)]
+    pruned: bool,
     /// Prints the report as JSON.
     #[arg(long)]
     json: bool,
@@ -36,11 +39,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let started_at = Instant::now();
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seed_count);
     let suite = match args.workloads {
-        true if args.light_voters => Suite::LightWorkload,
         true => Suite::Workload,
         false => Suite::Protocol,
     };
-    let report = run_seeds(suite, seeds, thread_count.get());
+    let sources = LedgerSources {
+        has_light_voters: args.light_voters,
+        is_pruned: args.pruned,
+    };
+    let report = run_seeds_with(suite, sources, seeds, thread_count.get());
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {

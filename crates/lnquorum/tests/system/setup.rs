@@ -125,3 +125,53 @@ fn repeated_initialization_refuses_other_options() {
     }
     run_successfully(&mut command("init", ""));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn light_voter_needs_a_roster_with_a_checkpoint() {
+    use lnquorum_testkit::ledger::{Ledger, LedgerServer, ServerOptions};
+
+    let (root, ledger) = (TempDir::new().unwrap(), Ledger::new());
+    ledger.mine(2000);
+    let server = (LedgerServer::start(ledger.clone(), ServerOptions::default()).await).unwrap();
+    let url = &server.get_rpc_config().url;
+    let command = |arguments: &str| build_command(root.path(), &format!("setup {arguments}"));
+    let init = |name: &str, source: &str| {
+        command(&format!(
+            "init --dir {name} --name {name} --exchange public --address 127.0.0.1:0 --no-passphrase {source}"
+        ))
+    };
+    assert_failure(&mut init("node", "--light"), "only a voter can be light");
+    run_successfully(&mut init("node", &format!("--ledger-url {url}")));
+    for name in ["device0", "device1", "device2"] {
+        run_successfully(&mut init(name, "--light"));
+    }
+    let roster = "roster --exchange public --threshold 2 --devices 3 --witnesses 0 --local";
+    let create = |options: &str| command(&format!("{roster} {options}"));
+    let keygen = |printed: &str| {
+        let fingerprint = find_value(printed, "Fingerprint:");
+        command(&format!(
+            "keygen --dir device0 --exchange public --fingerprint {fingerprint}"
+        ))
+    };
+    let printed = run_successfully(&mut create("--network regtest"));
+    assert!(!printed.contains("proof of work"));
+    assert_failure(&mut keygen(&printed), "--allow-light-voters");
+
+    fs::remove_file(root.path().join("public/roster.bin")).unwrap();
+    assert_failure(
+        &mut create("--network signet --allow-light-voters"),
+        "needs --network bitcoin",
+    );
+    let options = format!("--allow-light-voters --ledger-url {url}");
+    assert_failure(
+        &mut create(&format!("--network bitcoin {options}")),
+        "is on network",
+    );
+    let printed = run_successfully(&mut create(&format!("--network regtest {options}")));
+    let checkpoint = format!("block 2016 ({})", ledger.get_block_hash(2016).unwrap());
+    assert!(
+        printed.contains(&checkpoint) && printed.contains("proof of work"),
+        "{printed}"
+    );
+    assert!(run_round(&mut keygen(&printed)).starts_with("Waiting for"));
+}

@@ -450,6 +450,10 @@ impl LocalCluster {
         match process {
             Process::Ledger => {
                 command.arg(format!("--listen={}", self.ports[&process].address()));
+                command.args(
+                    (self.options.retained_block_count)
+                        .map(|count| format!("--retained-block-count={count}")),
+                );
                 if let Some(interval) = self.options.block_interval {
                     command.arg(format!("--block-interval-ms={}", interval.as_millis()));
                 }

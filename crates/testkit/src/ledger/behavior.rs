@@ -65,9 +65,6 @@ pub struct Behavior {
     pub is_initial_download: bool,
     /// The height of the first block that `getblock` returns; `None` disables pruning.
     pub prune_height: Option<u32>,
-    /// Prunes all but this many blocks as the chain grows, and disables `txindex`, which bitcoind
-    /// refuses together with `-prune`. bitcoind keeps at least 288.
-    pub retained_block_count: Option<u32>,
     /// The state of `txindex`.
     pub transaction_index: TransactionIndex,
     /// The state of `txospenderindex`; `None` disables it.
@@ -92,14 +89,6 @@ impl Behavior {
             mining_sat_per_vb: sat_per_vb.into(),
             estimate_sat_per_vb: Some(sat_per_vb),
             ..Self::default()
-        }
-    }
-
-    /// Returns the state of `txindex`.
-    pub fn get_transaction_index(&self) -> TransactionIndex {
-        match self.retained_block_count {
-            Some(_) => TransactionIndex::Disabled,
-            None => self.transaction_index,
         }
     }
 

@@ -117,7 +117,7 @@ fn find_transaction(
     if let Some(candidate) = state.mempool.get_candidate(&txid) {
         return Ok((&candidate.transaction, None));
     }
-    let reason = match state.behavior.get_transaction_index() {
+    let reason = match state.get_transaction_index() {
         TransactionIndex::Synced => {
             if let Some((height, index)) = chain.get_location(txid)
                 && let Some(stored) = chain.get_block(height)
@@ -171,7 +171,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         "getnetworkinfo" => {
             json!({"version": behavior.version.unwrap_or(state.policy.get_version())})
         }
-        "getindexinfo" => match behavior.get_transaction_index() {
+        "getindexinfo" => match state.get_transaction_index() {
             TransactionIndex::Synced => {
                 json!({"txindex": {"synced": true, "best_block_height": tip_height}})
             }
@@ -297,6 +297,14 @@ fn dispatch_test_call(ledger: &Ledger, method: &str, params: &[Value]) -> Result
             json!(ledger.set_min_feerate(FeeRate::from_sat_per_kwu(sat_per_kwu.into())))
         }
         "simgettransaction" => json!(ledger.get_transaction(parse_param(params, 0)?)),
+        "simgetheight" => {
+            let location = ledger
+                .state
+                .read()
+                .chain
+                .get_location(parse_param(params, 0)?);
+            json!(location.map(|(height, _)| height))
+        }
         "simgetspend" => json!(ledger.get_spend(&parse_param(params, 0)?)),
         "simgetbalance" => json!(ledger.get_balance(&parse_param::<ScriptBuf>(params, 0)?)),
         _ => {

@@ -147,6 +147,12 @@ impl Ledger {
         state.behavior = Arc::new(behavior);
     }
 
+    /// Prunes all but the last `retained_block_count` blocks from now on, and disables `txindex`, which
+    /// bitcoind refuses together with `-prune`. bitcoind keeps at least 288 blocks.
+    pub fn enable_pruning(&self, retained_block_count: u32) {
+        self.state.write().retained_block_count = Some(retained_block_count);
+    }
+
     /// Returns the height of the tip.
     pub fn get_height(&self) -> u32 {
         self.state.read().chain.get_height()

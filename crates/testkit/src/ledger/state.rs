@@ -29,6 +29,8 @@ pub(super) struct State {
     pub fee_rise_height: u32,
     /// See [`super::Ledger::set_split_rejection`].
     pub rejects_splits: bool,
+    /// See [`super::Ledger::enable_pruning`].
+    pub retained_block_count: Option<u32>,
     pub faucet_outpoint: OutPoint,
     acceptance_times: HashMap<Txid, Timestamp>,
 }
@@ -44,6 +46,7 @@ impl State {
             policy: MempoolPolicy::default(),
             min_feerate: None,
             fee_rise_height: 0,
+            retained_block_count: None,
             rejects_splits: false,
             acceptance_times: HashMap::new(),
         }
@@ -98,10 +101,18 @@ impl State {
         Candidate::new(Arc::new(transaction.clone()), spent_outputs)
     }
 
+    /// Returns the state of `txindex`.
+    pub fn get_transaction_index(&self) -> super::TransactionIndex {
+        match self.retained_block_count {
+            Some(_) => super::TransactionIndex::Disabled,
+            None => self.behavior.transaction_index,
+        }
+    }
+
     /// Returns the lowest block that `getblock` returns, if pruning is enabled.
     pub fn get_prune_height(&self) -> Option<u32> {
         let block_count = self.chain.get_height() + 1;
-        let retained_count = self.behavior.retained_block_count;
+        let retained_count = self.retained_block_count;
         (retained_count.map(|count| block_count.saturating_sub(count)))
             .max(self.behavior.prune_height)
     }

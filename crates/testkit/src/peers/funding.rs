@@ -142,9 +142,14 @@ async fn report_confirmations(
 ) -> Result<(), RpcError> {
     let rpc = shared.config.ledger.get_rpc();
     let txids: Vec<Txid> = watchers.keys().copied().collect();
-    let heights = rpc.get_confirmation_heights(&txids).await?;
+    // The peers work with a ledger without `txindex`.
+    let params = Vec::from_iter(txids.iter().map(|txid| serde_json::json!([txid])));
+    let heights = rpc.call_batch::<Option<u32>>("simgetheight", &params).await;
     let tip_height = rpc.get_tip().await?.height;
-    for (txid, height) in heights {
+    for (txid, height) in txids.into_iter().zip(heights) {
+        let Some(height) = height? else {
+            continue;
+        };
         let depth = (tip_height + 1).saturating_sub(height);
         let (confirmed, waiting): (Vec<_>, Vec<_>) = watchers
             .remove(&txid)

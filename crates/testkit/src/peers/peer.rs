@@ -534,7 +534,9 @@ impl Peer {
         let padding = vec![build_keyless_output(OutputSpend::PADDING_SAT); padding_count as usize];
         let fee_outpoints = ledger.fund(&vec![fee_output.clone(); claims.len()]).await?;
         let mut accepted_count = 0;
-        let commitment = ledger.get_rpc().get_transaction(txid).await?;
+        let commitment = (ledger.get_transaction(txid).await?)
+            .ok_or_else(|| RpcError::Malformed(format!("the ledger lacks commitment {txid}")))?
+            .transaction;
         if let Some((anchor, value_sat)) = find_shared_anchor(&commitment)
             && selected.is_some_and(|selected| selected.value_sat == value_sat)
         {

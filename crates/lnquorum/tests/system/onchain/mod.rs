@@ -15,6 +15,7 @@ mod old_breaches;
 mod partial_history;
 mod pinning;
 pub mod preimages;
+mod pruned_ledger;
 pub mod scenario;
 mod spend_policy;
 mod wallet;

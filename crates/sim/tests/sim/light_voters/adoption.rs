@@ -46,13 +46,6 @@ impl Testbed {
         }
     }
 
-    fn prune_blocks(&self, retained_block_count: u32) {
-        self.ledger.set_behavior(Behavior {
-            retained_block_count: Some(retained_block_count),
-            ..Behavior::default()
-        });
-    }
-
     /// Requires that `voter` has the ledger's tip, accounts, and three levels below each of `roots`.
     #[track_caller]
     fn assert_facts(&self, voter: VoterIndex, roots: &[(OutPoint, u32)]) {
@@ -121,7 +114,7 @@ async fn run_random_history(seed: u64) {
     }
     if rng.random_bool(0.5) {
         // The voters with a bitcoind then search as without `txindex`, but no block is missing.
-        testbed.prune_blocks(4096);
+        testbed.ledger.enable_pruning(4096);
     }
     let (mut roots, mut coins) = (Vec::new(), Vec::new());
     let first_height = ledger.get_height();
@@ -214,7 +207,7 @@ async fn start_pruned_cluster() -> (Testbed, JoinSet<()>, Vec<(OutPoint, u32)>) 
     testbed.watch_on_all_voters(&roots);
     testbed.ledger.mine(400);
     sleep(SETTLING_TIME).await;
-    testbed.prune_blocks(288);
+    testbed.ledger.enable_pruning(288);
     (testbed, watchtower, roots)
 }
 

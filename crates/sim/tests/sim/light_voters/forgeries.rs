@@ -243,3 +243,31 @@ async fn shorter_chain_does_not_truncate_a_stored_index() {
     // Only the blocks of the feerate are read again.
     assert_eq!(testbed.lock_machine(0).delivered_block_count, 6);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_mutation_of_a_body_verifies() {
+    use rand::{RngExt, SeedableRng};
+
+    let testbed = Testbed::start();
+    let outpoint = testbed.confirm_output();
+    let close = build_spend(outpoint, 0, vec![build_output(90_000, 0)]);
+    let height = testbed.ledger.mine_transactions(&[close]).unwrap();
+    let original = serialize(&testbed.read_tip_block().await);
+    let verify = |bytes: &[u8]| lnquorum_ledger::verify_body(bytes, height, Network::Regtest);
+    verify(&original).unwrap();
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let mut bytes = original.clone();
+        for _ in 0..rng.random_range(1..4) {
+            let index = rng.random_range(bitcoin::block::Header::SIZE..bytes.len());
+            match rng.random_range(0..4) {
+                0 => drop(bytes.remove(index)),
+                1 => bytes.insert(index, rng.random()),
+                // The prefixes of long lengths.
+                2 => bytes[index] = rng.random_range(0xfd..=0xff),
+                _ => bytes[index] = rng.random(),
+            }
+        }
+        assert_eq!(verify(&bytes).is_ok(), bytes == original);
+    }
+}

@@ -20,6 +20,7 @@ use lnquorum_ledger::{
 };
 use lnquorum_protocol::chain_sync::{BlockDelivery, Consensus, LedgerRequest, LedgerResponse};
 use lnquorum_protocol::{Checkpoint, Limits, Request, Response, VoterIndex};
+use lnquorum_sim::{LedgerSources, Suite, run_seeds_with};
 use lnquorum_testkit::ledger::{Behavior, Ledger};
 use lnquorum_testkit::script::{ClusterKeys, VoterHost};
 use parking_lot::Mutex;
@@ -397,7 +398,45 @@ async fn lowest_min_height_of_an_outpoint_applies() {
 }
 
 #[test]
-fn workloads_with_light_devices_match_the_reference_model() {
-    let report = lnquorum_sim::run_seeds(lnquorum_sim::Suite::LightWorkload, 0..4, 2);
-    assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
+fn seeds_pass_with_light_devices_and_pruned_bitcoinds() {
+    for (suite, has_light_voters) in [(Suite::Workload, true), (Suite::Protocol, false)] {
+        let sources = LedgerSources {
+            has_light_voters,
+            is_pruned: true,
+        };
+        let report = run_seeds_with(suite, sources, 0..4, 2);
+        assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_from_a_later_checkpoint_reads_no_earlier_block() {
+    let testbed = Testbed::start();
+    let rpc = connect(&testbed.ledger);
+    testbed.ledger.mine(2115 - testbed.ledger.get_height());
+    assert_eq!(rpc.read_checkpoint().await.unwrap().height, 0);
+    let outpoint = testbed.confirm_output();
+    let light = LightConfig {
+        checkpoint: rpc.read_checkpoint().await.unwrap(),
+        network: Network::Regtest,
+        challenge: [1; 32],
+        reporter_count: 4,
+        is_deterministic: true,
+    };
+    assert_eq!(light.checkpoint.height, 2016);
+    let follower = Follower::start_light(light, FollowerConfig::default());
+    testbed.lock_machine(0).host.ledger = Arc::new(follower.clone());
+    testbed.lock_machine(0).follower = follower.clone();
+    testbed.ledger.enable_pruning(288);
+    let _watchtower = testbed.start_watchtower().await;
+    sleep(SETTLING_TIME).await;
+    follower.watch_funding(outpoint, 0);
+    follower.watch_funding(OutPoint::new(outpoint.txid, 9), 0);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(follower.get_height(), Some(2116));
+    assert!(follower.get_unspent_output(&outpoint).is_found());
+    assert_eq!(
+        follower.get_spend(&OutPoint::new(outpoint.txid, 9)),
+        Lookup::Absent
+    );
 }

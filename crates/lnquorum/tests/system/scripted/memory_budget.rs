@@ -140,7 +140,7 @@ fn multi_part_receipt_and_its_preimage_are_admitted_above_the_budget() {
     let receipt = Receipt {
         payment_hash: [0; 32],
         parts: build_parts(64),
-        node_key: lnquorum_crypto::IdentityKey::from_seed(&[1; 32]).public_identity(),
+        node_key: node.settings.node_key,
         ciphertexts: Vec::new(),
     };
     let update = ReceiptUpdate {

@@ -24,3 +24,17 @@
 **Rejected: dropping the state from the resolver alone.** It would pass that test. By the code, it would free almost nothing, because the client's slot table and the watchtower's records hold the same `Arc<SlotState>`; this was not measured. The client has to evict a state and load it again on demand. The catch-up of a lagging voter, a rotation's drain, link checks, the gateway's event replay and `channel list` all read closed channels.
 
 **Not measured.** A full list of charges, and a mixed load that reaches the limits. No test in CI checks these figures.
+
+## What a closed channel holds
+
+A later heap profile, with `heaptrack` and the system allocator, covered 300 channels without updates, 260 blocks after their mutual closes. These are the live allocations that belong to a channel, in bytes:
+
+| Owner | Node | Watchtower | Device |
+|---|---|---|---|
+| certified state with its certificate | about 5,000 | about 5,000 | archived |
+| channel task | 1,850 | | |
+| the last step's note | 1,024, now its length | | |
+| resolver, client table, ledger index | about 2,300 | about 2,500 | about 1,300 |
+
+The note kept the spare capacity of its encoding, also on open channels, which is fixed. The rest of the resident figures above is caches of a fixed size that were still filling, and the allocator's peak.
+The state is the only large item left, and the paragraph above says why it stays. At 10 KB, a node that closes 2,000 channels a year grows by 20 MB.

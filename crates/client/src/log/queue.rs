@@ -204,9 +204,11 @@ impl Client {
     pub(crate) async fn log_step<T>(
         &self,
         step: Step,
-        note: Vec<u8>,
+        mut note: Vec<u8>,
         check: impl Future<Output = Result<T>>,
     ) -> Result<(Arc<SignedStep>, T)> {
+        // It stays in memory until the slot's next step, and `borsh::to_vec` allocates 1 KiB.
+        note.shrink_to_fit();
         let header = step.header;
         let entry = self.shared.slots.get_or_insert_entry(header.slot);
         let is_storing =

@@ -43,6 +43,16 @@ the deadlines, the gateway, lost disks and the upgrade. They found what the mode
 
 `python interop/time_receipts.py BINARY_DIRECTORY` prints the time to receive a payment of 1 part and of 16 parts.
 
+With `--part-sat 10000`, each part needs a budget. These medians of one part are from debug builds on a busy machine, so they show only where the time went:
+
+| Change | Time | Finding |
+|---|---|---|
+| none | 43 ms | After the peer's revocation, two more steps requested and admitted the budget. |
+| The step that holds a part of an open invoice requests its budget | 41 to 44 ms | That removed both steps, but a trace still showed an idle 20 ms. |
+| The wait for the admitted state sends `Adopt` instead of `Commit` | 23 to 27 ms | The link delays a lone certificate by 20 ms, and a voter its acknowledgement by 16 ms. |
+
+The gateway does not know its caller's invoices, so its parts still take the two steps. A part that its payer leaves revocable is now barred, after 30 s.
+
 ## What a starting process reads
 
 The voters had a forward's preimage, and a restarted node [did not fulfill the forward upstream](../regressions/cases/node/restart_withholds_recorded_preimage.py).

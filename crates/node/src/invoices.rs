@@ -242,6 +242,13 @@ impl PaymentHost for InvoiceHost<'_> {
 
 /// Continues the payments that this disk or the voters have from earlier processes, and settles new ones.
 pub(crate) async fn receive_payments(node: Arc<Node>) {
+    let weak_node = Arc::downgrade(&node);
+    node.client.set_part_filter(move |htlc| {
+        weak_node.upgrade().is_some_and(|node| {
+            (node.invoices.entries.lock().get(&htlc.payment_hash))
+                .is_some_and(|entry| matches!(entry.status, Status::Open(_)))
+        })
+    });
     (node.invoices.entries.lock().values()).for_each(|entry| spawn_settlement(&node, entry));
     node.receiver.run(&InvoiceHost(&node)).await;
 }

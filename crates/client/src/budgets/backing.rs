@@ -142,6 +142,12 @@ impl Client {
         })?
     }
 
+    /// Has the step that holds an unrouted HTLC request its budget if `is_part` selects it, as for a forward.
+    /// That saves the payment two steps. Only the first call has an effect.
+    pub fn set_part_filter(&self, is_part: impl Fn(&Htlc) -> bool + Send + Sync + 'static) {
+        (self.shared.budgets.part_filter).get_or_init(|| Box::new(is_part));
+    }
+
     /// Tells whether the incoming `htlc` of `slot` needs no budget, or an update quorum has its admitted one.
     pub(crate) fn is_part_backed(&self, slot: Slot, htlc: &Htlc) -> bool {
         let htlc_id = htlc.id;

@@ -28,9 +28,10 @@ mod unbudgeted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use lnquorum_channel::Side;
+use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::fee_outputs::list_fee_outputs;
 use lnquorum_protocol::spend::{Account, WalletInput};
 use lnquorum_protocol::{
@@ -63,7 +64,11 @@ pub(crate) struct Budgets {
     index: Mutex<Option<BudgetIndex>>,
     /// Signalled when a [`PartStatus`] stops being pending.
     part_decided: Notify,
+    /// See [`Client::set_part_filter`].
+    part_filter: OnceLock<PartFilter>,
 }
+
+type PartFilter = Box<dyn Fn(&Htlc) -> bool + Send + Sync>;
 
 /// What the client derives from all slots' states, and its work in progress. A restart rebuilds it.
 #[derive(Default)]

@@ -161,6 +161,32 @@ impl Client {
         proposed
     }
 
+    /// Appends to `operations` the requests for the parts that they hold; see [`Self::set_part_filter`].
+    /// [`Self::request_allowance`] repeats the selection for one that gets no outputs.
+    pub(super) fn add_part_requests(
+        &self,
+        parent: &SlotState,
+        operations: &mut Vec<Operation>,
+        proposed: &mut Option<ProposedRequests>,
+    ) {
+        let (Some(channel), Some(is_part)) =
+            (&parent.channel, self.shared.budgets.part_filter.get())
+        else {
+            return;
+        };
+        let is_routed = |htlc: &Htlc| {
+            (operations.iter()).any(|operation| matches!(operation, Operation::RouteHtlc { htlc_id, .. } if *htlc_id == htlc.id))
+        };
+        let parts = iter_added_htlcs(channel, operations)
+            .filter(|htlc| needs_budget(htlc.amount_msat) && !is_routed(htlc) && is_part(htlc));
+        for htlc in Vec::from_iter(parts) {
+            let need = self.describe_need(channel, &htlc, None);
+            let proposed = proposed.get_or_insert_with(|| ProposedRequests::new(self, parent));
+            operations
+                .extend((proposed.add_need(parent, &need, QuotaCheck::Apply)).unwrap_or_default());
+        }
+    }
+
     /// Tells whether the channel of `state` has a request to force close, or a spent funding output.
     pub(super) fn is_closing(&self, state: &SlotState) -> bool {
         self.has_close_request(state.slot) || self.is_funding_spent(state)

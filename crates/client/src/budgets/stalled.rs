@@ -29,6 +29,8 @@ pub(super) struct Stall {
     started_at: Instant,
     /// Whether the caller has decided to fail it.
     is_abandoned: bool,
+    /// Whether it is a payment's part that is not irrevocable yet. It always gets the long timeout.
+    is_part: bool,
     /// The value of its budgets.
     budget_sat: u64,
 }
@@ -58,6 +60,7 @@ impl BudgetIndex {
                 let stall = Stall {
                     started_at: known.map_or(now, |stall| stall.started_at),
                     is_abandoned,
+                    is_part: !is_abandoned && live.removal.is_none() && live.get_route().is_none(),
                     budget_sat,
                 };
                 self.stalls.insert(source, stall);
@@ -80,12 +83,12 @@ impl BudgetIndex {
         }
         let is_costly = budget_sat > self.allocator.inventory.get_total_sat() / 100
             || unbudgeted_sat > max_unbudgeted_sat / 100;
-        let timeout = match is_costly {
-            true => STALL_TIMEOUT,
-            false => LONG_STALL_TIMEOUT,
-        };
         let mut due = BTreeMap::<_, Vec<_>>::new();
         for (source, stall) in &mut self.stalls {
+            let timeout = match is_costly && !stall.is_part {
+                true => STALL_TIMEOUT,
+                false => LONG_STALL_TIMEOUT,
+            };
             if now - stall.started_at >= timeout {
                 stall.started_at = now;
                 (due.entry(source.slot).or_default()).push((source.htlc_id, stall.is_abandoned));
@@ -106,6 +109,7 @@ impl Client {
             let stall = Stall {
                 started_at: now,
                 is_abandoned: true,
+                is_part: false,
                 budget_sat: 0,
             };
             let known = index.stalls.entry(Source { slot, htlc_id });

@@ -17,14 +17,15 @@ use crate::steps::driver::StepDriver;
 const MIN_SPARE_OUTPUT_COUNT: usize = 128;
 
 impl Client {
-    /// Adds to `operations`, which follow `parent`, the requests for their routes, and the admissions and
+    /// Adds to `operations`, which follow `parent`, the requests for their routes and parts, and the admissions and
     /// ends whose statements are complete. Keep the result until the step is logged or has failed.
     pub(crate) fn add_budget_operations(
         &self,
         parent: &SlotState,
         operations: &mut Vec<Operation>,
     ) -> Option<ProposedRequests> {
-        let proposed = self.add_route_requests(parent, operations);
+        let mut proposed = self.add_route_requests(parent, operations);
+        self.add_part_requests(parent, operations, &mut proposed);
         if !parent.budgets.is_empty() {
             // A voter that has recorded the channel's close refuses an admission.
             let admissions = (!self.has_close_request(parent.slot))

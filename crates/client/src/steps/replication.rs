@@ -18,7 +18,11 @@ impl Client {
     /// [`Self::store_state_on_quorum`] for any `voter_count` voters.
     pub(crate) async fn store_state_on_voters(&self, slot: Slot, voter_count: usize) -> Result<()> {
         let certified = (self.get_certified(slot)).ok_or(ClientError::UnknownSlot(slot))?;
-        let request = Request::Commit(Arc::new(certified.certificate.clone()));
+        // The link and the voter each delay a lone certificate, but a table is too large to send.
+        let request = match certified.state.channel {
+            Some(_) => Request::Adopt(certified),
+            None => Request::Commit(Arc::new(certified.certificate.clone())),
+        };
         (self.record_on_voters(request, voter_count, "a quorum to store a certificate")).await
     }
 }

@@ -224,6 +224,34 @@ async fn received_part_is_backed_only_once_an_update_quorum_has_its_admitted_bud
 }
 
 #[tokio::test(start_paused = true)]
+async fn budget_of_an_expected_part_is_admitted_as_soon_as_the_part_is_irrevocable() {
+    for is_part in [false, true] {
+        let fixture = Fixture::start().await;
+        fixture.get_client().set_part_filter(move |_| is_part);
+        let update = build_add(AMOUNT_SAT * 1000, INCOMING_EXPIRY, ());
+        receive_update(&fixture.incoming, update).await;
+        let state = fixture.incoming.get_state();
+        assert_eq!(
+            state.iter_admitted_budgets(0, None).count(),
+            usize::from(is_part)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_part_that_stays_revocable_keeps_its_budget_for_30_s() {
+    let fixture = Fixture::start().await;
+    fixture.get_client().set_part_filter(|_| true);
+    let (_, mut operations) = fixture.build_hold(1_000_000);
+    operations.retain(|operation| !matches!(operation, Operation::RouteHtlc { .. }));
+    fixture.incoming.submit(operations, None).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(29)).await;
+    assert_eq!(fixture.list_budgets().len(), 1);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(fixture.list_budgets().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn payment_whose_budget_gets_no_statements_is_refused_by_its_first_call() {
     let fixture = Fixture::start().await;
     (0..3).for_each(|voter| withhold_statements(&fixture.cluster, voter, fixture.outgoing.slot));

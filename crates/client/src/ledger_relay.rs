@@ -60,7 +60,16 @@ impl Client {
     /// Returns what the ledger view of `voter` needed at its last status.
     pub fn get_ledger_needs(&self, voter: VoterIndex) -> LedgerNeeds {
         let link = self.lock_link(voter);
-        (link.status.as_ref()).map_or_else(Default::default, |status| status.ledger_needs)
+        let needs =
+            (link.status.as_ref()).map_or_else(Default::default, |status| status.ledger_needs);
+        match self.cluster().manifest().roster.checkpoint {
+            Some(_) => needs,
+            // No voter is light, and a lying one gets no blocks.
+            None => LedgerNeeds {
+                needs_entries: needs.needs_entries,
+                ..LedgerNeeds::default()
+            },
+        }
     }
 
     async fn relay_blocks(&self, voter: VoterIndex, follower: &Follower) {
@@ -158,7 +167,10 @@ impl Client {
                 self.transfer(voter, LedgerRequest::GetEntryQuery).await
             {
                 for page in split_query(&query) {
+                    let started_at = Instant::now();
                     let entries = self.collect_entries(Some(voter), page, delay).await;
+                    // A lying voter's endless queries leave the others idle for half of the time.
+                    sleep(started_at.elapsed()).await;
                     if !entries.is_empty() {
                         has_progress = true;
                         self.transfer(voter, LedgerRequest::DeliverEntries(entries.into()))

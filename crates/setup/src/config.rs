@@ -220,7 +220,10 @@ impl VoterConfig {
         match (self.light, is_unset(&self.ledger)) {
             (true, true) => Ok(()),
             (true, false) => Err("a voter with `light = true` has no [ledger] table".into()),
-            (false, _) => check_ledger_url(&self.ledger),
+            (false, true) => {
+                Err("missing field `ledger`, which only a voter with `light = true` omits".into())
+            }
+            (false, false) => check_ledger_url(&self.ledger),
         }
     }
 

@@ -306,6 +306,14 @@ fn configuration_errors_name_the_file_and_the_key() {
         ),
         (ledger.into(), "set `listen`, `dial` or both"),
         ("listen = '0.0.0.0:1'".into(), "missing field `ledger`"),
+        (
+            format!("listen = '0.0.0.0:1'\nlight = true\n{ledger}"),
+            "has no [ledger] table",
+        ),
+        (
+            "listen = '0.0.0.0:1'\nlight = true".into(),
+            "--allow-light-voters",
+        ),
     ] {
         fs::write(directory.join(CONFIG_FILE), text).unwrap();
         assert_error(VoterDirectory::load(&directory), expected);

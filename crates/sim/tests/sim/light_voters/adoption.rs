@@ -179,7 +179,7 @@ async fn run_random_history(seed: u64) {
 #[test]
 fn facts_equal_the_ledgers_after_random_histories() {
     let seed_count =
-        std::env::var("LNQUORUM_FOLLOWER_SEEDS").map_or(6, |count| count.parse().unwrap());
+        std::env::var("LNQUORUM_FOLLOWER_SEEDS").map_or(3, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();

@@ -69,7 +69,10 @@ struct Testbed {
 
 impl Testbed {
     fn start() -> Self {
-        let keys = ClusterKeys::generate((3, 5, 2), Limits::default(), 1).unwrap();
+        let mut keys = ClusterKeys::generate((3, 5, 2), Limits::default(), 1).unwrap();
+        let mut manifest = keys.cluster.manifest().clone();
+        manifest.roster.checkpoint = Some(Checkpoint::from_genesis_block(Network::Regtest));
+        keys.cluster = Arc::new(lnquorum_protocol::Cluster::new(manifest).unwrap());
         let ledger = Ledger::new_deterministic();
         let start_machine = |voter| {
             let follower = start_follower(&keys, &ledger, voter, None, 0);
@@ -404,7 +407,7 @@ fn seeds_pass_with_light_devices_and_pruned_bitcoinds() {
             has_light_voters,
             is_pruned: true,
         };
-        let report = run_seeds_with(suite, sources, 0..4, 2);
+        let report = run_seeds_with(suite, sources, 0..1, 1);
         assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
     }
 }

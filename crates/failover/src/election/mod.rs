@@ -274,13 +274,8 @@ impl Election {
     pub fn build_message(&self, now: Duration) -> HostMessage {
         HostMessage {
             state: self.get_state(now),
-            requests_claim: matches!(
-                self.phase,
-                Phase::Yielding {
-                    has_stopped: true,
-                    ..
-                }
-            ),
+            // Each request expires before this process resumes.
+            requests_claim: matches!(self.phase, Phase::Yielding { has_stopped: true, deadline, .. } if now + MAX_ECHO_AGE <= deadline),
             epoch_age_ms: (self.health.get_observed_time() - self.claimed_at).as_millis() as u64,
             time_ms: now.as_millis() as u64,
             echoed_time_ms: self.other_host.map(|message| message.time_ms),

@@ -76,3 +76,32 @@ impl VoterWatch {
         (self.0.values()).filter(move |answers| now < answers.last_at + max_gap)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(750);
+
+    /// Tells whether a voter is stalled after 3 s of progress, and then these polls with one count.
+    fn is_stalled_after(polls_ms: &[(u64, u64)]) -> bool {
+        let (mut watch, mut now) = (VoterWatch::default(), Duration::ZERO);
+        let progress = (0..=30).map(|index| (index, index * 100, index * 100));
+        let stall =
+            (polls_ms.iter()).map(|(sent_ms, answer_ms)| (30, 3000 + sent_ms, 3000 + answer_ms));
+        for (count, sent_ms, answer_ms) in progress.chain(stall) {
+            now = Duration::from_millis(answer_ms);
+            watch.record_answer(0, Some(count), Duration::from_millis(sent_ms), TIMEOUT, now);
+        }
+        watch.count_stalled(TIMEOUT, TIMEOUT, now) == 1
+    }
+
+    #[test]
+    fn only_observed_time_without_progress_counts() {
+        assert!(is_stalled_after(&[(250, 250), (500, 500), (750, 750)]));
+        // The last answer is delayed.
+        assert!(!is_stalled_after(&[(250, 250), (500, 500), (600, 1200)]));
+        // The standby's clock steps.
+        assert!(!is_stalled_after(&[(100, 100), (200, 200), (900, 900)]));
+    }
+}

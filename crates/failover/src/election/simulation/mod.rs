@@ -280,7 +280,10 @@ fn claim_of_a_cut_off_standby_expires() {
 fn backoff_outlasts_a_stall_after_each_takeover() {
     run_seeds(|world, active| {
         let stall_ms = world.rng.random_range(5_000..28_000);
-        (world.hosts.iter_mut()).for_each(|host| host.activation_stall_ms = stall_ms);
+        let stalls_only_client = world.rng.random();
+        for host in &mut world.hosts {
+            (host.activation_stall_ms, host.stalls_only_client) = (stall_ms, stalls_only_client);
+        }
         world.hosts[active].paused_until_ms = world.now_ms + 2000;
         world.run_for(300_000);
         let claim_count = std::mem::take(&mut world.claims).len();
@@ -374,7 +377,7 @@ fn degraded_standby_replaces_a_crashed_host_unless_its_data_is_incomplete() {
 #[test]
 fn host_resumes_after_a_delayed_request_to_claim() {
     run_seeds(|world, active| {
-        let end_ms = world.draw_end_ms(2500..15_000);
+        let end_ms = world.draw_end_ms(2100..5000);
         world.hosts[active].outbox.cut_until_ms = end_ms;
         world.hosts[active].election.is_handover_requested = true;
         world.run_for(2100);

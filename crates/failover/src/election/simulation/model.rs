@@ -42,6 +42,9 @@ pub struct Host {
     pub clock_offset_ms: u64,
     /// The process stalls for this long after each activation.
     pub activation_stall_ms: u64,
+    /// Whether only its client does, while its election continues.
+    pub stalls_only_client: bool,
+    client_stalled_until_ms: u64,
     pub sync_ms: u64,
     pub has_ledger: bool,
     /// The ticks in which the process has been yielding.
@@ -251,6 +254,8 @@ impl World {
             paused_until_ms: 0,
             clock_offset_ms: 0,
             activation_stall_ms: 0,
+            stalls_only_client: false,
+            client_stalled_until_ms: 0,
             sync_ms: 0,
             has_ledger: true,
             yielding_ms: 0,
@@ -368,6 +373,7 @@ impl World {
         host.receive_responses(now_ms, now);
         while let Some(message) = other.outbox.receive(now_ms) {
             host.election.handle_message(message, now);
+            host.election.advance(now);
         }
         host.election.advance(now);
 
@@ -380,7 +386,10 @@ impl World {
             }
             (Role::Claiming, Role::Active) => {
                 self.activations.push((now_ms, index));
-                host.paused_until_ms = now_ms + host.activation_stall_ms;
+                host.client_stalled_until_ms = now_ms + host.activation_stall_ms;
+                if !host.stalls_only_client {
+                    host.paused_until_ms = host.client_stalled_until_ms;
+                }
             }
             (_, Role::Yielding) => {
                 host.yielding_ms += TICK_MS;
@@ -412,7 +421,7 @@ impl World {
                 continue;
             }
             let arrival_ms = now_ms + voter.round_trip_ms / 2;
-            if is_due && is_serving {
+            if is_due && is_serving && now_ms >= host.client_stalled_until_ms {
                 link.requests
                     .send(Request::Heartbeat(has_quorum), arrival_ms);
             }

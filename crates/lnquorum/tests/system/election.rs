@@ -22,8 +22,8 @@ use crate::command::{EXECUTABLE, build_command};
 use crate::node::fixture::{Fixture, wait_for_all_voters, wait_until};
 use crate::node::outbound::{run_peer_command, start_listening};
 
-const FIRST: Process = Process::Node;
-const SECOND: Process = Standby::PROCESS;
+pub const FIRST: Process = Process::Node;
+pub const SECOND: Process = Standby::PROCESS;
 
 /// Configures both hosts. Only `automatic_host` takes over unasked.
 fn create_standby(
@@ -44,7 +44,7 @@ fn create_standby(
     standby
 }
 
-fn read_config(cluster: &LocalCluster, host: Process) -> CoordinatorConfig {
+pub fn read_config(cluster: &LocalCluster, host: Process) -> CoordinatorConfig {
     read_toml(&cluster.get_directory(host).join(CONFIG_FILE)).unwrap()
 }
 
@@ -68,7 +68,7 @@ async fn run_on_host(
     }
 }
 
-async fn repeat_on_host(cluster: &LocalCluster, host: Process, arguments: &str) {
+pub async fn repeat_on_host(cluster: &LocalCluster, host: Process, arguments: &str) {
     wait_until(arguments, async || {
         run_on_host(cluster, host, arguments).await.ok()
     })
@@ -82,7 +82,7 @@ fn fetch_page(address: SocketAddr, path: &str) -> Option<String> {
 }
 
 /// Waits until `/active` and the metrics show `active` as the only active host, beside a ready standby.
-async fn wait_for_roles(cluster: &LocalCluster, active: Process) {
+pub async fn wait_for_roles(cluster: &LocalCluster, active: Process) {
     for host in [FIRST, SECOND] {
         let address = read_config(cluster, host).metrics_listen.unwrap();
         let (status, value) = if host == active { (200, 1) } else { (503, 0) };
@@ -98,7 +98,7 @@ async fn wait_for_roles(cluster: &LocalCluster, active: Process) {
 }
 
 /// Waits until `host` is active, and then moves the control connection to it.
-async fn connect_to_host(fixture: &mut Fixture, host: Process) {
+pub async fn connect_to_host(fixture: &mut Fixture, host: Process) {
     let node = read_config(&fixture.cluster, host).node.unwrap();
     let directory = fixture.cluster.get_directory(host);
     fixture.control = wait_until(&format!("{host:?} to be active"), async || {
@@ -124,7 +124,7 @@ async fn check_host_forwards(fixture: &mut Fixture, host: Process) {
 }
 
 /// Restarts the fixture's lone node as the active one of two hosts. The second is not started.
-async fn start_first_host(
+pub async fn start_first_host(
     automatic_host: Option<Process>,
     edit: impl FnMut(Process, &mut CoordinatorConfig),
 ) -> (Fixture, Standby) {

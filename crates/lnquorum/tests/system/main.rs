@@ -8,6 +8,7 @@ mod command;
 mod commands;
 mod election;
 mod gateway;
+mod haproxy;
 mod history;
 mod hostile_node;
 mod local_cluster;

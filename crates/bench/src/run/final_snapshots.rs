@@ -141,6 +141,7 @@ mod tests {
             indexes: [(CHANNEL_ID, 0)].into(),
             early_node_events: Default::default(),
             connected_peers: Default::default(),
+            peer_addresses: Default::default(),
             node_openings: Default::default(),
             failed_openings: Vec::new(),
             due_faults: Vec::new(),

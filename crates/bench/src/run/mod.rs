@@ -8,6 +8,7 @@ mod final_snapshots;
 mod host_pair;
 mod jamming;
 mod limits;
+mod listening_peers;
 mod load;
 mod node_link;
 mod outages;
@@ -17,6 +18,7 @@ mod probe;
 mod recovery;
 mod report;
 mod resources;
+mod resumptions;
 mod session;
 mod setup;
 mod target;
@@ -38,6 +40,7 @@ pub use outages::NodeFaultReport;
 pub use recovery::BurstRecovery;
 pub use report::{Latency, ProcessReport, Report};
 pub use resources::ResourceUsage;
+pub use resumptions::ResumptionReport;
 pub use target::TargetOptions;
 
 use crate::checker::{RecordError, RecordReader, check_history};
@@ -168,6 +171,7 @@ pub async fn run_benchmark(
         indexes: Default::default(),
         early_node_events: Default::default(),
         connected_peers: Default::default(),
+        peer_addresses: Default::default(),
         node_openings: Default::default(),
         failed_openings: Vec::new(),
         due_faults: Vec::new(),
@@ -211,6 +215,7 @@ pub async fn run_benchmark(
     if jamming_peers.is_some() {
         setup.establish_peers().await?;
     }
+    listening_peers::store_peer_addresses(setup.session, workload).await?;
     target.testbed.call(testbed::Testbed::prepare_load).await?;
     let setup_s = setup_start.elapsed().as_secs_f64();
     progress(&format!(
@@ -338,6 +343,12 @@ pub async fn run_benchmark(
             start..start + workload.get_duration(),
         ),
         node_faults: outages::report_node_faults(&evidence.history, workload, start),
+        resumptions: resumptions::report_resumptions(
+            &session,
+            &evidence.history,
+            &reconnect_times,
+            start..start + workload.get_duration(),
+        ),
         rotation_ms: rotation_time.map(to_milliseconds),
         catch_up_ms: catch_up_times.voting.map(to_milliseconds),
         history_copy_ms: catch_up_times.history.map(to_milliseconds),

@@ -46,6 +46,7 @@ pub struct Report {
     /// The longest time of the load without a completed forward.
     pub outage_ms: f64,
     pub node_faults: Vec<NodeFaultReport>,
+    pub resumptions: Vec<super::ResumptionReport>,
     pub released_held_forward_count: u64,
     pub failed_channel_count: usize,
     pub lost_update_count: u64,
@@ -218,6 +219,9 @@ impl std::fmt::Display for Report {
         }
         for fault in &self.node_faults {
             writeln!(formatter, "Node fault   {fault}")?;
+        }
+        for resumption in &self.resumptions {
+            writeln!(formatter, "Resumption   {resumption}")?;
         }
         for (label, time_ms) in [
             ("Recovery", self.burst.and_then(|burst| burst.recovery_ms)),

@@ -1,6 +1,7 @@
 //! The event loop of a run, and the table of its channels.
 
 use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bitcoin::OutPoint;
@@ -60,6 +61,8 @@ pub struct Session {
     /// The node's last event of each channel that the peers have not reported as funded.
     pub early_node_events: HashMap<ChannelId, (Timestamp, control::Event)>,
     pub connected_peers: HashSet<u32>,
+    /// Where each peer listens, or why it cannot.
+    pub peer_addresses: HashMap<u32, Result<SocketAddr, String>>,
     /// The channel that the node is opening, by peer.
     pub node_openings: HashMap<u32, u32>,
     pub failed_openings: Vec<(u32, String)>,
@@ -219,7 +222,7 @@ impl Session {
         match kind {
             EventKind::Connected => drop(self.connected_peers.insert(peer_index)),
             EventKind::Disconnected => drop(self.connected_peers.remove(&peer_index)),
-            EventKind::Listening(_) => {}
+            EventKind::Listening(result) => drop(self.peer_addresses.insert(peer_index, result)),
             EventKind::OpenFailed { request_id, reason } => {
                 self.failed_openings.push((request_id, reason))
             }

@@ -83,7 +83,7 @@ impl Testbed {
             let harness = testbed.prepare_voter(voter)?;
             testbed.voters.push(harness);
         }
-        if testbed.has_node_fault() {
+        if workload.has_node_fault() {
             let standby = testbed
                 .standby
                 .insert(Standby::create(&mut testbed.cluster)?);
@@ -295,10 +295,6 @@ impl Testbed {
         Ok(())
     }
 
-    fn has_node_fault(&self) -> bool {
-        (self.workload.faults.iter()).any(|fault| matches!(fault.kind, FaultKind::NodeFault(_)))
-    }
-
     fn prepare_voter(&mut self, voter: VoterIndex) -> Result<VoterHarness, ClusterError> {
         let profile = match voter.checked_sub(self.workload.device_count) {
             None => self.workload.get_device_profile(voter),
@@ -310,7 +306,7 @@ impl Testbed {
             |kind: &FaultKind| matches!(kind, FaultKind::Slow { .. } | FaultKind::Partition(_));
         let is_shaped =
             conditions != LinkConditions::default() || self.has_fault(voter, is_link_fault);
-        let link_count = if self.has_node_fault() {
+        let link_count = if self.workload.has_node_fault() {
             HOSTS.len()
         } else {
             is_shaped.into()

@@ -130,6 +130,9 @@ pub struct PeerProfile {
     /// Round trip between each peer and the node.
     #[serde(default)]
     pub round_trip_ms: f64,
+    /// Whether the peers only listen after the set-up, so that the node must dial them.
+    #[serde(default)]
+    pub never_redials: bool,
 }
 
 impl PeerProfile {
@@ -171,6 +174,11 @@ fn get_default_htlc_sat() -> u64 {
 }
 
 impl Workload {
+    /// Tells whether the run has two hosts.
+    pub fn has_node_fault(&self) -> bool {
+        (self.faults.iter()).any(|fault| matches!(fault.kind, FaultKind::NodeFault(_)))
+    }
+
     /// Reads and validates the file at `path`.
     pub fn read_file(path: &Path) -> Result<Self, WorkloadError> {
         let text = std::fs::read_to_string(path).map_err(|source| WorkloadError::Read {

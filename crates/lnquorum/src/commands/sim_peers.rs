@@ -59,6 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         let profile = PeerProfile {
             round_trip_ms: args.round_trip_ms,
+            ..PeerProfile::default()
         };
         let config = PeersConfig {
             dialer: Dialer::for_addresses(args.node).add_round_trip(profile.get_round_trip()?)?,

@@ -40,3 +40,4 @@ An adoption skips the spends of account outputs. Each output that the voter knew
 - 60 workloads with three light devices and no `txindex`, and 150 seeds of the protocol without `txindex`, had no violation.
 - Mainnet: the first 10,236 headers after the genesis block, and blocks 367891 and 866342, from Floresta's test data. Their coinbases give 14.0 and 5.0 sat/vB. Those headers span five retargets that keep the minimum difficulty, so a unit test has four real adjustments.
 - No recorded fee spike was available. The feerate rule is tested only on simulated blocks.
+- The voter's and the console's tests of a commitment without its signature both fail if that check is removed. The console's first version did not, because its device refused the commitment for another reason.

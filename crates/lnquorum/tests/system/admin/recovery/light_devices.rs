@@ -4,7 +4,7 @@ use lnquorum_admin::{OwnRecordReader, VoterConnection};
 use lnquorum_protocol::chain_sync::{
     BlockDelivery, BlockDemand, BlockId, Consensus, LedgerRequest, LedgerResponse,
 };
-use lnquorum_setup::Name;
+use lnquorum_protocol::{Proposal, RecoveryPlan};
 use lnquorum_testkit::cluster::ClusterOptions;
 use lnquorum_testkit::ledger::forge_block;
 
@@ -63,63 +63,61 @@ async fn light_devices_without_their_indexes_punish_the_oldest_revoked_state() {
         .await;
 }
 
+/// A device that has lost its state may have revoked any commitment, so its console accepts only one
+/// that the ledger has. The recovery's key is hostile.
 #[tokio::test(flavor = "multi_thread")]
-async fn console_refuses_a_revoked_commitment_in_forged_blocks() {
-    let mut test = RecoveryTest::start_with([4, 0, 1], use_light_devices).await;
-    // Only device 4 has the later states, so its old disk makes the plan name revoked commitments.
-    test.scenario.cluster.snapshot(Process::Voter(4)).unwrap();
-    test.send_forwards().await;
-    for process in [Process::Node, Process::Watchtower] {
-        test.scenario.cluster.kill(process);
-    }
-    test.scenario.cluster.rollback(Process::Voter(4)).unwrap();
-    (test.devices.into_iter()).for_each(|device| test.start_device(device));
+async fn console_refuses_a_commitment_without_its_signature_in_forged_blocks() {
+    let mut test = RecoveryTest::start_with(LIGHT_DEVICES, use_light_devices).await;
+    test.destroy_others();
+    test.scenario.cluster.wipe(Process::Voter(1)).unwrap();
+    test.start_device(1);
     test.freeze_devices();
-    let address = build_external_address(Network::Regtest);
-    let propose = format!("recover plan --dir recovery --destination {address} --yes --output");
-    run_command(&test.directory, &format!("{propose} stale"));
+    // This gives the device the states of the others.
+    assert!(list_planned_slots(&test.directory, "empty").0.is_empty());
 
-    let watchtower = test
-        .scenario
-        .cluster
-        .load_coordinator(Name::Watchtower(0))
-        .unwrap();
-    let (key, address) = (
-        watchtower.manifest.roster.voters[1],
-        test.scenario.cluster.get_voter_address(1),
-    );
-    let mut link =
-        (VoterConnection::connect(&watchtower.identity, &key, &address.to_string()).await).unwrap();
-    let cluster = Cluster::new(watchtower.manifest).unwrap();
-    let file = ProposalFile::load(&test.directory.join("stale"), &cluster).unwrap();
-    let Act::Recover(plan) = file.act() else {
-        panic!("the file is not a recovery plan");
-    };
     let device =
         VoterDirectory::load(&test.scenario.cluster.get_directory(Process::Voter(1))).unwrap();
     let mut reader = OwnRecordReader::open(&device).await.unwrap();
-    let mut commitments = Vec::new();
-    for &id in &plan.commitments {
-        let record = reader.take_records(id.slot).await.unwrap().pop().unwrap();
-        let state = &record.certified.as_ref().unwrap().state;
-        let content = match record.votes.find_recovery_version(id) {
-            Some(proposed) => proposed.version.commitment.content.clone(),
-            None => state.get_local_commitment(id.number).unwrap().content,
-        };
-        let commitment = state
-            .get_channel()
-            .unwrap()
-            .setup
-            .context
-            .build_commitment(&content)
-            .unwrap();
-        commitments.push(lnquorum_channel::attach_funding_signature(
-            &commitment.transaction,
-            &[1; 64],
-        ));
+    let (mut ids, mut commitments) = (Vec::new(), Vec::new());
+    for record in reader
+        .take_records(lnquorum_protocol::OWN_RECORD_SLOT_COUNT - 1)
+        .await
+        .unwrap()
+    {
+        if let Some(certified) = &record.certified
+            && let Some(channel) = &certified.state.channel
+        {
+            let local = certified.state.get_newest_local_commitment().unwrap();
+            let commitment = channel
+                .setup
+                .context
+                .build_commitment(&local.content)
+                .unwrap();
+            ids.push(local.compute_id());
+            commitments.push(lnquorum_channel::attach_funding_signature(
+                &commitment.transaction,
+                &[1; 64],
+            ));
+        }
     }
-    run_command(&test.directory, &format!("{propose} plan --source device2"));
+    assert_eq!(ids.len(), 2);
+    let recovery = CoordinatorDirectory::load(&test.directory.join("recovery")).unwrap();
+    let cluster = Cluster::new(recovery.manifest).unwrap();
+    let proposal = Proposal {
+        expires_at_s: std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600,
+        act: Act::Recover(RecoveryPlan {
+            devices: LIGHT_DEVICES.into_iter().collect(),
+            destination: build_external_address(Network::Regtest).script_pubkey(),
+            commitments: ids,
+        }),
+    };
+    let file = ProposalFile::new(&cluster, proposal, Vec::new()).unwrap();
+    file.save(&test.directory.join("hostile")).unwrap();
 
+    let address = test.scenario.cluster.get_voter_address(1).to_string();
+    let mut link = (VoterConnection::connect(&recovery.identity, &cluster.voters()[1], &address)
+        .await)
+        .unwrap();
     let rpc = test.scenario.ledger.get_rpc();
     let tip = rpc.get_tip().await.unwrap();
     let mut deliver = async |delivery: BlockDelivery| {
@@ -169,7 +167,7 @@ async fn console_refuses_a_revoked_commitment_in_forged_blocks() {
     }
     assert_command_fails(
         &test.directory,
-        "approval approve --dir device1 --yes stale",
+        "approval approve --dir device1 --yes hostile",
         "has revoked commitment",
     );
 }

@@ -47,7 +47,9 @@ An owner passes a signed transaction with two policies. `ConflictPolicy` says wh
 
 The node and the gateway also adopt each withdrawal in their mempool, which its lock time identifies. That covers a restart, a standby and a command that has exited.
 
-A claim fits the same interface as a payout does: a version with its child, `Restoration::Denied`, and the replaced txid. `relay.rs` can be deleted once the claims use it.
+Claims and commitments replace, and are never restored, because the resolver signs a new version at the current feerate. They had their own loop, which announced every 6 blocks, and their own
+submission of a package; both are deleted. A commitment and its anchor spend have separate entries: with one entry, the tracker would keep submitting a child that another watchtower has replaced.
+The sweeps of a recovery's key search remain outside. They run without a ledger index, and are submitted again in each round.
 
 ## Cost
 

@@ -120,7 +120,7 @@ impl Broadcaster<'_> {
         terms.max_fee_sat = terms.max_fee_sat.min(stake_cap_sat);
         let mut result = Ok(());
         if close.spender.is_none() {
-            result = self.rpc.send_transaction(commitment).await;
+            result = self.broadcast_commitment(commitment).await;
             let feerate = target.compute_feerate(&terms, 0);
             if terms.parent_fee_sat >= compute_fee_sat(feerate, terms.parent_weight) {
                 let result = result.map_err(OnChainError::from);

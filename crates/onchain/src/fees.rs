@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use crate::escalation::{Escalation, FeeAttempts, is_urgent};
 use crate::preemption::BumpRequests;
 use crate::preemption::priority::ClaimPriorities;
-use crate::relay::RelayHeights;
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
@@ -31,7 +30,6 @@ pub(super) struct FeeEstimator {
     /// Since when the devices' feerate has been below this process's at every claim.
     diverged_at: Mutex<Option<Instant>>,
     pub attempts: FeeAttempts,
-    pub relay_heights: RelayHeights,
     pub bump_requests: BumpRequests,
     pub claim_priorities: ClaimPriorities,
 }
@@ -43,7 +41,6 @@ impl FeeEstimator {
             estimates: Mutex::default(),
             last_feerates: Mutex::default(),
             diverged_at: Mutex::default(),
-            relay_heights: RelayHeights::default(),
             attempts: FeeAttempts::default(),
             bump_requests: BumpRequests::default(),
             claim_priorities: ClaimPriorities::default(),

@@ -33,7 +33,6 @@ mod preimage_records;
 mod preimages;
 mod query;
 mod record;
-mod relay;
 mod reserve_import;
 mod resolver;
 mod routes;

@@ -1,12 +1,11 @@
-//! Reads of the mempool and broadcasts. A failed read counts as an empty mempool, so that it stops
-//! no claim.
+//! Reads of the mempool. A failed read counts as an empty mempool, so that it stops no claim.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use futures::future::join_all;
 use lnquorum_channel::extract_preimage;
-use lnquorum_ledger::{MempoolEntry, RpcClient, RpcError, error_code};
+use lnquorum_ledger::{MempoolEntry, RpcClient, RpcError};
 
 /// Returns, for each of `outpoints`, the mempool transaction that spends it.
 pub(super) async fn find_spenders(rpc: &RpcClient, outpoints: &[OutPoint]) -> Vec<Option<Txid>> {
@@ -30,23 +29,6 @@ fn discard_error<T>(result: Result<T, RpcError>) -> Option<T> {
     result
         .inspect_err(|error| tracing::debug!(%error, "cannot read the mempool"))
         .ok()
-}
-
-/// Broadcasts `child`, in a package with `parent` only if the mempool lacks that. `submitpackage`
-/// has no carve-out, so the peer's descendants of `parent` could keep the child out.
-pub(super) async fn broadcast_child(
-    rpc: &RpcClient,
-    parent: &Transaction,
-    child: &Transaction,
-) -> Result<(), RpcError> {
-    match rpc.send_transaction(child).await {
-        Err(error) if error.get_code() == Some(error_code::MISSING_INPUTS) => {}
-        result => return result,
-    }
-    match rpc.submit_package(&[parent, child]).await {
-        Err(_) if rpc.send_transaction(parent).await.is_ok() => rpc.send_transaction(child).await,
-        result => result,
-    }
 }
 
 /// The preimages that mempool transactions have revealed on one channel.

@@ -201,7 +201,11 @@ impl<'a> Pass<'a> {
                 (broadcaster.confirm_commitment(&signed.transaction, anchor, close)).await?
             }
             (None, Some(txid)) if broadcaster.is_commitment(txid).await => return Ok(txid),
-            (None, _) => rpc.send_transaction(&signed.transaction).await?,
+            (None, _) => {
+                broadcaster
+                    .broadcast_commitment(&signed.transaction)
+                    .await?
+            }
         }
         let local_txid = signed.transaction.compute_txid();
         let txid = (find_spender(rpc, funding_outpoint).await).unwrap_or(local_txid);

@@ -1,6 +1,6 @@
 //! Keeps a withdrawal tracked until it confirms, whichever process has broadcast it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -82,11 +82,10 @@ impl Wallet {
     async fn search_withdrawals(&self) -> Result<(), RpcError> {
         let cluster = self.backend.get_cluster();
         let outputs = (self.follower.list_account_outputs(cluster, &Account::ALL)).await?;
-        let tracked_txids = BTreeSet::from_iter(self.tracker.list_txids());
         let spenders =
             (outputs.iter()).filter_map(|output| Some((output.spending_txid?, output.account)));
         for (txid, account) in BTreeMap::from_iter(spenders) {
-            if !tracked_txids.contains(&txid)
+            if !self.tracker.is_tracked(txid)
                 && let Some(transaction) = find_transaction(self.follower.get_rpc(), txid).await
                 && Withdrawal::LOCK_TIMES.contains(&transaction.lock_time.to_consensus_u32())
             {

@@ -41,7 +41,7 @@ impl Broadcaster<'_> {
             (terms.max_fee_sat).min(self.limits.compute_max_claim_fee_sat(close.stake.total_sat));
         let is_sent = close.spender.is_none()
             && channel.parameters().format.has_commitment_fee()
-            && self.rpc.send_transaction(commitment).await.is_ok();
+            && self.broadcast_commitment(commitment).await.is_ok();
         let spender = close.spender.or(is_sent.then_some(outpoint.txid));
         let entry = self
             .read_pending_entry(child.or(spender), child.is_none())
@@ -173,10 +173,10 @@ impl Broadcaster<'_> {
             .max(attempt.filter(|_| pending.conflicts.is_empty()))
     }
 
-    /// Also announces `txid` again if that is due.
+    /// Also passes `txid` to the tracker.
     async fn read_pending_entry(&self, txid: Option<Txid>, is_close: bool) -> Option<MempoolEntry> {
         let entry = find_entry(self.rpc, txid).await?;
-        self.repeat_relay(txid?, entry.height, is_close).await;
+        self.adopt_claim(txid?, &entry, is_close).await;
         Some(entry)
     }
 

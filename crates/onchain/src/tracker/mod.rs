@@ -182,9 +182,44 @@ impl Tracker {
                 return Err(SubmitError::Conflict(outpoint));
             }
         }
-        let txid = (self.submit_versions(&spend.versions).await).map_err(SubmitError::Ledger)?;
+        let txid = (self
+            .submit_versions(&spend.versions, spend.conflict_policy)
+            .await)
+            .map_err(SubmitError::Ledger)?;
         self.insert_spend(spend);
         Ok(txid)
+    }
+
+    /// Submits a commitment, or a claim with the commitment `parent` for which it pays, and announces both
+    /// from then on. The mempool's rules decide any conflict, and the resolver signs anew after an eviction.
+    pub(crate) async fn submit_claim(
+        &self,
+        transaction: &Transaction,
+        parent: Option<&Transaction>,
+    ) -> Result<(), RpcError> {
+        let version = SpendVersion {
+            transaction: parent.unwrap_or(transaction).clone(),
+            child: parent.map(|_| transaction.clone()),
+        };
+        (self.submit_versions(&[version], ConflictPolicy::Replace)).await?;
+        // Another process can replace the child alone, so each has its own entry.
+        for transaction in parent.into_iter().chain([transaction]) {
+            self.adopt_claim(transaction.clone());
+        }
+        Ok(())
+    }
+
+    /// Announces a commitment or a claim that the mempool has, from the next block on.
+    pub(crate) fn adopt_claim(&self, transaction: Transaction) {
+        self.insert_spend(TrackedSpend::for_announcement(
+            transaction,
+            ConflictPolicy::Replace,
+        ));
+    }
+
+    /// Tells whether `txid` is a version of a tracked transaction.
+    pub(crate) fn is_tracked(&self, txid: Txid) -> bool {
+        (self.entries.lock().values()).any(|entry| entry.spend.txids.contains(&txid))
     }
 
     /// Tracks `spend`, whatever the ledger answers, and returns after its first check.
@@ -200,12 +235,6 @@ impl Tracker {
         if !is_tracked {
             self.track_spend(spend).await;
         }
-    }
-
-    /// Lists the versions of all tracked transactions.
-    pub(crate) fn list_txids(&self) -> Vec<Txid> {
-        let entries = self.entries.lock();
-        Vec::from_iter(entries.values().flat_map(|entry| entry.spend.txids.clone()))
     }
 
     /// Lists the preferred version of each tracked transaction whose restoration is not denied.
@@ -280,7 +309,10 @@ impl Tracker {
             _ => None,
         };
         if let Action::Submit(indexes) = action.clone() {
-            match self.submit_versions(&spend.versions[indexes]).await {
+            match self
+                .submit_versions(&spend.versions[indexes], spend.conflict_policy)
+                .await
+            {
                 Ok(txid) => outcome = Some(Ok(txid)),
                 Err(error) => {
                     tracing::debug!(txid = %spend.txids[0], ?status, %error, "cannot submit a transaction again");
@@ -305,11 +337,22 @@ impl Tracker {
     }
 
     /// Returns the first of `versions` that the ledger accepts, or the error of the last.
-    async fn submit_versions(&self, versions: &[SpendVersion]) -> Result<Txid, RpcError> {
+    async fn submit_versions(
+        &self,
+        versions: &[SpendVersion],
+        conflict_policy: ConflictPolicy,
+    ) -> Result<Txid, RpcError> {
         let rpc = self.follower.get_rpc();
         let mut last_error = RpcError::Malformed("a tracked transaction has no version".into());
         for SpendVersion { transaction, child } in versions {
-            let result = match (rpc.send_transaction_strictly(transaction).await, child) {
+            let result = match conflict_policy {
+                // Its owner releases the inputs after a rejection.
+                ConflictPolicy::Yield => rpc.send_transaction_strictly(transaction).await,
+                // Its owner raises the fee after a rejection, also while `submitpackage` hangs.
+                ConflictPolicy::Replace => rpc.send_transaction(transaction).await,
+            };
+            // A package has no carve-out, so the peer's descendants could keep the child out of one.
+            let result = match (result, child) {
                 (result, None) => result,
                 (Ok(()), Some(child)) => rpc.send_transaction(child).await,
                 (Err(_), Some(child)) => rpc.submit_package(&[transaction, child]).await,

@@ -166,10 +166,6 @@ async fn announced_spend_does_not_displace_a_restored_one() {
         let txid = transaction.compute_txid();
         let spend = TrackedSpend::new(transaction, ConflictPolicy::Yield, Arc::new(restoration));
         tracker.adopt_spend(spend).await;
-        assert_eq!(
-            tracker.list_txids() == [txid],
-            is_tracked,
-            "step {lock_time}"
-        );
+        assert_eq!(tracker.is_tracked(txid), is_tracked, "step {lock_time}");
     }
 }

@@ -144,7 +144,12 @@ impl Voter {
         context: &Context,
     ) -> Result<Digest, Refusal> {
         let budget = get_budget(state, id)?;
-        if !budget.has_final_spends(context.ledger) {
+        // A rebuilt view with an old tip can also lack an output because it precedes its creation.
+        let is_spent = budget.has_final_spends(context.ledger)
+            && self
+                .with_validation_context(context, get_current_height)
+                .is_ok();
+        if !is_spent {
             let paid_slot = budget.get_paid_slot(state.slot).ok_or(Missing::Ledger)?;
             let paid = self.with_validation_context(context, |validation_context| {
                 validation_context.get_state(paid_slot)

@@ -129,8 +129,6 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
     let mut htlcs =
         Vec::from_iter((2_400..2_403).map(|value_sat| find_output(&commitment, value_sat)));
     testbed.mine(1).await;
-    // A pass that still saw the commitment in the mempool would spend the only output on its anchor.
-    testbed.wait_for_watchtower_pass().await;
     testbed.set_flat_feerate(2).await;
     testbed.mine_to_height(expiry).await;
     testbed.wait_for_claim(&htlcs, None).await;

@@ -10,7 +10,6 @@ mod budgets;
 mod change_split;
 mod claimable_file;
 mod client_backend;
-mod close_guard;
 mod close_requests;
 mod closing;
 mod coins;

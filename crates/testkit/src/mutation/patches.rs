@@ -285,7 +285,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // Such a route adds nothing to the stake of a close.
     (
-        "crates/onchain/src/scheduler.rs",
+        "crates/onchain/src/scheduler/mod.rs",
         ".filter(is_unlisted)",
         r#".filter(is_unlisted).filter(|_| !lnquorum_protocol::is_mutated("no_route_stake"))"#,
     ),
@@ -304,7 +304,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // The resolver drops a preimage on the ledger whose HTLC has left the record.
     (
-        "crates/onchain/src/resolver.rs",
+        "crates/onchain/src/resolver/events.rs",
         "!outputs.revealed_preimages.is_empty()",
         r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
     ),
@@ -434,7 +434,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // Preimages come only from blocks.
     (
-        "crates/onchain/src/resolver.rs",
+        "crates/onchain/src/resolver/claims.rs",
         "outputs.revealed_preimages.extend(&scan.preimages);",
         r#"if !lnquorum_protocol::is_mutated("no_mempool_preimages") { outputs.revealed_preimages.extend(&scan.preimages); }"#,
     ),
@@ -495,7 +495,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // Of our commitments, only the newest gets an anchor spend.
     (
-        "crates/onchain/src/resolver.rs",
+        "crates/onchain/src/resolver/force_close.rs",
         "let local_point = local.and_then(|closing| closing.get_point());",
         r#"let local_point = local.and_then(|closing| closing.get_point()).filter(|_| !lnquorum_protocol::is_mutated("no_older_anchor"));"#,
     ),

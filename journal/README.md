@@ -136,3 +136,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of step checks, fee shares and aborts](paid-forward-review.md)
 - [Review of the shares, the incremental watchtower and the shorter rotation](stale-table-review.md)
 - [A check of the fee outputs](fee-outputs-review.md)
+- [Simulating attacks on each rule of the budgets](fee-attacks.md)

@@ -79,6 +79,8 @@ Lesser finds, which were reproduced and fixed later:
 
 ## Not checked
 
+[A later check](fee-attacks.md) covers most of these.
+
 - No attack ran on a rotation, a recovery, keyed anchors or the migration. They were only read, and the recovery's payout not even that.
 - The client's allocator, quotas and plan (A6, and M1's adaptation) were not read, nor the planner's model.
 - The cases about preemption no longer reach it, because their forwards have budgets. Only three tests in `budget_claims::pool_claims` replace them, and were not compared.

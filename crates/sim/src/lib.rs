@@ -27,6 +27,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+pub use self::hostile::fee_attacks::get_fee_attack_name;
 pub use self::plan::Mode;
 use self::plan::Plan;
 use self::simulation::Simulation;
@@ -75,6 +76,8 @@ pub enum Suite {
     Protocol,
     /// A generated workload over the public API, against a reference model.
     Workload,
+    /// An attack on one rule of the budgets, and then a fee market.
+    FeeAttack,
 }
 
 /// Where the processes of a run get their blocks. The default is an unpruned bitcoind for each.
@@ -162,6 +165,11 @@ pub fn run_workload_seed(seed: u64) -> SeedOutcome {
     run_and_catch_panics(Plan::draw_workload(seed))
 }
 
+/// Runs the attack on the budgets that [`get_fee_attack_name`] names for `seed`.
+pub fn run_fee_attack_seed(seed: u64) -> SeedOutcome {
+    run_and_catch_panics(Plan::draw_fee_attack(seed))
+}
+
 /// Runs `seed` with independent draws only, so that a regression test outlasts changes of the scenarios.
 pub fn run_seed_without_scenarios(seed: u64) -> SeedOutcome {
     run_and_catch_panics(Plan::draw_without_scenarios(seed).0)
@@ -207,6 +215,7 @@ pub fn run_seeds_with(
                     let plan = match suite {
                         Suite::Protocol => Plan::draw(seed),
                         Suite::Workload => Plan::draw_workload(seed),
+                        Suite::FeeAttack => Plan::draw_fee_attack(seed),
                     };
                     let outcome = run_and_catch_panics(Plan { sources, ..plan });
                     report.lock().add_outcome(seed, outcome);
@@ -248,6 +257,9 @@ fn run_plan(plan: Plan) -> Result<SeedOutcome, Violation> {
         let run = async {
             let result = match simulation.plan.mode {
                 Mode::Minority | Mode::Chaos => system::run(&simulation).await,
+                Mode::Hostile if simulation.plan.is_fee_attack => {
+                    hostile::fee_attacks::run(&simulation).await
+                }
                 Mode::Hostile => hostile::run(&simulation).await,
             };
             simulation.record_result(result);

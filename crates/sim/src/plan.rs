@@ -61,6 +61,8 @@ pub(super) struct Plan {
     /// Whether a workload ends with a hostile node, K-1 lying voters and a fee market.
     pub has_fee_market: bool,
     pub sources: crate::LedgerSources,
+    /// Replaces a hostile node's actions with an attack on the budgets, and adds a second watchtower.
+    pub is_fee_attack: bool,
 }
 
 impl Plan {
@@ -93,6 +95,19 @@ impl Plan {
             (plan.byzantine_voters).extend(std::mem::take(&mut plan.unreliable_voters));
         }
         plan
+    }
+
+    /// Returns a plan for the default deployment with a hostile node and two byzantine voters.
+    pub fn draw_fee_attack(seed: u64) -> Self {
+        let (plan, mut rng) = Self::draw_without_scenarios(seed);
+        Self {
+            mode: Mode::Hostile,
+            shape: (3, 5, 2),
+            byzantine_voters: Vec::from([0..3, 3..7].map(|voters| rng.random_range(voters))),
+            unreliable_voters: Vec::new(),
+            is_fee_attack: true,
+            ..plan
+        }
     }
 
     /// Returns a plan for the default deployment without a faulty voter, unless `run` replaces one.
@@ -143,6 +158,7 @@ impl Plan {
             has_gateway: false,
             has_fee_market: false,
             sources: Default::default(),
+            is_fee_attack: false,
         };
         (plan, rng)
     }
@@ -164,6 +180,14 @@ impl Plan {
 
     pub fn build_limits(&self) -> Limits {
         match self.mode {
+            Mode::Hostile if self.is_fee_attack => Limits {
+                allow_anchor_channels: true,
+                // One forward without a budget.
+                max_unbudgeted_sat: 6_000,
+                // The change that reaches the pool pays for no claim.
+                daily_fee_limit_sat: 3_000,
+                ..Limits::default()
+            },
             // The hostile node stalls the payment slot in many runs, which would end its forwards.
             Mode::Hostile => Limits {
                 allowance_slot: 3,

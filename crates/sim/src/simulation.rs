@@ -106,7 +106,7 @@ impl Simulation {
         tracing::debug!("{plan:?}");
         let mut keys = ClusterKeys::generate(plan.shape, plan.build_limits(), plan.seed)?;
         let mut watchtower_keys = vec![keys.watchtower.clone()];
-        if plan.is_workload {
+        if plan.is_workload || plan.is_fee_attack {
             let key = IdentityKey::generate(&mut StdRng::seed_from_u64(
                 plan.seed.rotate_left(32) ^ 1 << 63,
             ));

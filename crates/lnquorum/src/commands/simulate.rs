@@ -27,6 +27,9 @@ pub struct Args {
     /// Gives every process a pruned bitcoind without txindex.
     #[arg(long)]
     pruned: bool,
+    /// Runs attacks on the budgets in a fee market, instead of attacks on the protocol.
+    #[arg(long, conflicts_with = "workloads")]
+    fee_attacks: bool,
     /// Prints the report as JSON.
     #[arg(long)]
     json: bool,
@@ -40,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seed_count);
     let suite = match args.workloads {
         true => Suite::Workload,
+        false if args.fee_attacks => Suite::FeeAttack,
         false => Suite::Protocol,
     };
     let sources = LedgerSources {

@@ -17,7 +17,10 @@ impl Checker {
                 let other = owners.insert(output.outpoint, budget.id);
                 Property::Balance.require(
                     other.is_none(),
-                    format_args!("fee output {} is in two admitted budgets", output.outpoint),
+                    format_args!(
+                        "budget invariant: fee output {} is in two admitted budgets",
+                        output.outpoint
+                    ),
                 )?;
             }
         }

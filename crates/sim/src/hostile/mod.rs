@@ -11,6 +11,7 @@ mod blocks;
 mod budgets;
 mod closes;
 mod commitments;
+pub(crate) mod fee_attacks;
 mod forwards;
 mod links;
 mod node_spends;

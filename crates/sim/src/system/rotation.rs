@@ -50,7 +50,7 @@ impl Simulation {
         self.get_roster_keys().cluster.check_seals(&seals).ok()
     }
 
-    fn install_next_roster(
+    pub fn install_next_roster(
         self: &Rc<Self>,
         carry_plan: &CarryPlan,
         replaced: VoterSet,

@@ -133,11 +133,19 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "matches!(account, Account::Wallet | Account::FeeReserve)",
         r#"(matches!(account, Account::Wallet | Account::FeeReserve) || crate::is_mutated("budget_feerate_cap"))"#,
     ),
+    // An urgent claim takes no input of another transaction.
+    (
+        "crates/onchain/src/preemption/takeover.rs",
+        "priorities.find_priority(&payment.contested)",
+        r#"priorities.find_priority(&payment.contested).filter(|_| !lnquorum_protocol::is_mutated("no_preemption"))"#,
+    ),
     // A voter signs although another request names the output.
     (
         "crates/protocol/src/voter/budgets.rs",
         "(slots.first()).map_or(",
-        r#"(slots.first().filter(|_| !crate::is_mutated("budget_without_exclusion"))).map_or("#,
+        r#"(slots.first().filter(|_| !crate::is_mutated("budget_without_exclusion")
+            // A repeated output also conflicts with itself.
+            && !crate::is_mutated("budget_with_repeated_output"))).map_or("#,
     ),
     // The index omits pending requests.
     (
@@ -157,6 +165,70 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "crates/protocol/src/voter/budgets.rs",
         "check_outputs(&budget.outputs, validation_context)?;",
         r#"if !crate::is_mutated("budget_without_ledger_check") { check_outputs(&budget.outputs, validation_context)?; }"#,
+    ),
+    // It signs for a repeated or a shallow output, or for one with another script or value.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "outpoints.len(), outputs.len())?;",
+        r#"if crate::is_mutated("budget_with_repeated_output") { outputs.len() } else { outpoints.len() }, outputs.len())?;"#,
+    ),
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "found.depth >= ",
+        r#"crate::is_mutated("budget_with_shallow_output") || found.depth >= "#,
+    ),
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "found.output.script_pubkey == *script",
+        r#"found.output.script_pubkey == *script || crate::is_mutated("budget_with_any_script")"#,
+    ),
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "found.output.value.to_sat()",
+        r#"if crate::is_mutated("budget_with_any_value") { output.value_sat } else { found.output.value.to_sat() }"#,
+    ),
+    // A budget has any number of outputs.
+    (
+        "crates/protocol/src/budget/sizing.rs",
+        "    (1 + share_sat / SHARE_SAT_PER_OUTPUT)",
+        r#"if crate::is_mutated("budget_with_many_outputs") { return 32; } (1 + share_sat / SHARE_SAT_PER_OUTPUT)"#,
+    ),
+    // K statements end a request.
+    (
+        "crates/protocol/src/budget/statements.rs",
+        "verify(self.hash_statement(&EndStatement(item.id)), &item.votes)",
+        r#"if crate::is_mutated("budget_end_with_k_statements") && item.votes.len() >= self.threshold().k().into() { return Ok(()); }
+                verify(self.hash_statement(&EndStatement(item.id)), &item.votes)"#,
+    ),
+    // A pending step makes a budget obsolete.
+    (
+        "crates/protocol/src/voter/budgets.rs",
+        "validation_context.get_state(paid_slot)",
+        r#"(validation_context.states.get_snapshot(paid_slot)).filter(|_| crate::is_mutated("budget_end_on_pending_state"))
+                    .and_then(|snapshot| snapshot.pending_states.last().cloned()).map_or_else(|| validation_context.get_state(paid_slot), Ok)"#,
+    ),
+    // A watchtower reads the budgets from one voter less than a close quorum.
+    (
+        "crates/client/src/records/close_records.rs",
+        "(0, self.cluster().quorums().close)",
+        r#"(0, self.cluster().quorums().close - usize::from(lnquorum_protocol::is_mutated("budget_read_below_quorum")))"#,
+    ),
+    // A close reaches its cap before the channel's last deadline, instead of the first.
+    (
+        "crates/onchain/src/deadlines.rs",
+        "left.claim_height.min(right.claim_height)",
+        r#"if lnquorum_protocol::is_mutated("close_at_last_deadline") { left.claim_height.max(right.claim_height) } else { left.claim_height.min(right.claim_height) }"#,
+    ),
+    // The node gets signatures for an anchor spend from the reserve, or for a maintenance.
+    (
+        "crates/protocol/src/spend/mod.rs",
+        "claims.is_shared_anchor_spend() && self.account == Account::Wallet",
+        r#"claims.is_shared_anchor_spend() && (self.account == Account::Wallet || crate::is_mutated("node_spends_fee_outputs"))"#,
+    ),
+    (
+        "crates/protocol/src/spend/mod.rs",
+        "!matches!(self.purpose, Purpose::Maintenance(_)),",
+        r#"!matches!(self.purpose, Purpose::Maintenance(_)) || crate::is_mutated("node_requests_maintenance"),"#,
     ),
     // A voter signs with an old tip.
     (

@@ -1,6 +1,6 @@
 # Tests that changed with format 6
 
-Each author's own list of changed and deleted tests, with their replacements. [A check of the fee outputs](fee-outputs-review.md) has the independent verdicts, which judged most deleted tests by name only.
+Each author's own list of changed and deleted tests, with their replacements. [A check of the fee outputs](fee-outputs-review.md) judged most deleted tests by name only. The [verdicts](#verdicts) at the end come from the diffs.
 
 ## The voters' rules
 
@@ -139,3 +139,43 @@ New tests are in `hostile_node/budget_claims/` (BC) and `crates/onchain/src/budg
 - Mutation no_fee_escalation also removes the budget's schedule. Seed searches for tip_age and unbounded_fee_inputs are deleted (directed tests remain).
 - directed::next_roster_replaces_a_hidden_table_step uses a payment. directed::concurrent_forwards_share_the_steps_of_the_allowance_table is deleted.
 - client ledger_views::fail_back_is_not_proposed_before_the_voters_have_its_block checks wait_for_voter_views' result.
+
+## Verdicts
+
+A model that had changed none of these tests compared them with `17c5a26e`: the 20 files that lost most lines, and each changed fee bound. It read the diffs line by line, except where a row says otherwise.
+
+### Strictness that was lost, and is restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| five cases and three tests of preemption | Their forwards have budgets. The pool's replacements had no second watchtower, no holder with a deadline, and no estimate above the cap. | `pool_rules::urgent_claim_frees_an_output_*` has those three, and fails without preemption. `hostile_node::pending_withdrawal` already had the fourth case. The fifth is below. |
+| `reserve_shares`: nine large forwards from one output, also beside small deposits | The replacement had 5,000 sat at 2 sat/vB, where every cap is far away. At 400 and 480 sat/vB payments were lost, until a claim split the pool again. | `pool_rules::one_output_pays_for_nine_payments_*` and `outputs_below_the_fee_*` |
+| `reserve_shares`: `several_outputs_*`, `close_that_paid_below_*` | The pool still has both rules. Only the budgets' were tested. | `pool_rules`, with the same bounds |
+| the seed search `tip_age` | Its scenario's forward needs a budget, which no current voter admits. | The scenario forwards 500 sat, and the search finds the defect again. |
+
+### Weaker, because the product changed
+
+| Test | Verdict |
+|---|---|
+| `close_below_an_overstated_estimate_gets_the_only_output_at_a_replaceable_fee` | The rule is deleted, and that has a price: the same close pays about 500,000 sat instead of 117,000. |
+| `over_four_outputs_*`, `urgent_close_adds_outputs_*`, `closes_that_add_no_output_*` | Their rules applied only to shares. A pool of many small outputs no longer pays for a large close. |
+| `preemption_evicts_more_urgent_claim` | Not restored. A port without budgets also passed without the priorities, so it was dropped. Only the unit test of `may_replace` has this case. |
+| `checker/funds.rs` | An urgent claim from a budget may pay its cap without a contest, as P4 requires. Claims that are not urgent keep the old bound. |
+| the seed search `unbounded_fee_inputs` | Not restored: only a payment without a budget reaches the defect, and the hostile runs' balance checker counts none. A directed test with the same mutation fails every time. |
+| `ledger_views::refused_fail_back_*` | The caller now gets a retryable error where it got a final refusal. The slot must still take later steps. |
+| `step_that_an_update_quorum_has_checked_*`, `write_off_in_flight_*` | They need five checks where three votes sufficed. `step_that_an_amendment_overtakes_*` covers the counts below. |
+| `preimages.rs` | Compared by names and comments, not bodies. The tests of withheld preimages went with that promise. Those of lying voters, wipes and replaced keys have successors. |
+
+### As strict
+
+| Test | Verdict |
+|---|---|
+| the bound of `payout_overpays_for_pending_split`, 200,000 to 750,000 sat | It was 1.63 times the honest fee at 50 sat/vB, and is 1.11 times. |
+| three bounds of 10,000 to 20,000 sat | The payout of the fee outputs costs about 9,000, and the channels have 900,000 or more. |
+| `check_final_balance`, `check_destination`, `claim_received_payment` | The bounds exclude only transactions that spend or create fee outputs. The balances stay exact. |
+| `scripted::split_close`, with ten times the amount | It asserts no fee, and still requires each HTLC's full amount. |
+| the three last changes of waits | Two pinning tests now also require the timeout within a block. The test of the maintenance's limit keeps both bounds, with up to 20 rounds instead of 3. The signal to each thread changes no assertion. |
+| `reserve_races`, `fee_locks` (two files), `reserve_split`, `allowance_tables`, `lagging_allowances`, the models | Compared by their comments and assertions. They test deleted mechanisms, and [the fee attacks](fee-attacks.md) have the same races against budgets. |
+| the rest of `reserve_shares`, `daily_limits`, `older_rules`, `charges`, `settings_version`, `lagging_ledger`, `rotation::records`, `node::{fee_reserve, faults, receipts}`, `memory_budget`, `resumption`, `anchor_attacks`, `pending_withdrawal` | The same assertions or stricter ones, apart from the deleted rules that the lists above name. |
+
+The other changed regression cases were not compared, except for their fee bounds.

@@ -18,6 +18,8 @@ const INCOMING_SLOT: Slot = 1;
 /// We always have a balance in this channel.
 const OUTGOING_SLOT: Slot = 2;
 const HIGH_SAT_PER_VB: u64 = 60;
+/// Needs no budget, and is not worth claiming at any feerate, so its route raises no close's fee.
+const UNCLAIMABLE_MSAT: u64 = 500_000;
 const BALLOT_COUNT: u32 = 12;
 
 impl Adversary {
@@ -42,7 +44,7 @@ impl Adversary {
             }
             Scenario::LateForward => {
                 self.add_incoming(INCOMING_SLOT).ok();
-                self.postpone_forward().ok();
+                self.postpone_forward(|_| {}).ok();
                 self.pass_deadlines().await?;
                 self.resume_steps_at_height(first_height, OUTGOING_SLOT);
             }
@@ -50,7 +52,8 @@ impl Adversary {
                 self.add_incoming(INCOMING_SLOT).ok();
                 self.toggle_ledger_view_of(self.simulation.plan.get_last_device());
                 self.pass_deadlines().await?;
-                self.postpone_forward().ok();
+                // No voter with a current view would admit a budget for this HTLC.
+                (self.postpone_forward(|route| route.amount_msat = UNCLAIMABLE_MSAT)).ok();
                 self.resume_steps_at_height(first_height, OUTGOING_SLOT);
             }
             Scenario::PinnedOlderCommitment => {
@@ -164,8 +167,8 @@ impl Adversary {
             .or_else(|_| self.send_offer(offer))
     }
 
-    fn postpone_forward(&mut self) -> ActionResult {
-        let (routing, offer) = self.build_forward(|_| {})?;
+    fn postpone_forward(&mut self, edit_route: fn(&mut Route)) -> ActionResult {
+        let (routing, offer) = self.build_forward(edit_route)?;
         self.submit(INCOMING_SLOT, vec![routing])?;
         let signing = self.build_signing(offer)?;
         self.postpone_step(OUTGOING_SLOT, signing)

@@ -149,6 +149,7 @@ define_searches! {
 // Losses that take blocks, fees, a lagging view or concurrent requests.
 define_searches! {
     no_route_deadline: HOSTILE_SEEDS, "the worst-case total";
+    tip_age: HOSTILE_SEEDS, "the worst-case total";
     node_pays_fees: HOSTILE_SEEDS, "an excessive fee";
     no_older_anchor: HOSTILE_SEEDS, "the worst-case total";
     no_small_forward_limit: SYSTEM_SEEDS, "violation of Balance: we hold";

@@ -158,7 +158,7 @@ fn pay_nine_forwards(testbed: &mut Testbed, amount_sat: u64) {
 }
 
 #[track_caller]
-fn assert_nine_forwards_are_claimed(testbed: &mut Testbed, amount_sat: u64, deadline: u32) {
+pub fn assert_nine_forwards_are_claimed(testbed: &mut Testbed, amount_sat: u64, deadline: u32) {
     let mut unclaimed_slots = Vec::from_iter(4..13);
     while !unclaimed_slots.is_empty() && testbed.mine(0) < deadline {
         mine_between_passes(testbed, 1);

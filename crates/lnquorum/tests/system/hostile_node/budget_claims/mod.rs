@@ -7,6 +7,7 @@ mod device_rules;
 mod feerates;
 mod mutations;
 mod pool_claims;
+mod pool_rules;
 mod selection;
 
 use std::ops::Range;

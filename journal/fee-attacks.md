@@ -4,7 +4,7 @@
 The workloads' fee market starts its hostile node only after an honest one has admitted every budget, so it cannot reach the rules of admission.
 The protocol's hostile runs have a funded pool, which pays for whatever a budget fails to.
 
-**Decision.** A third suite, `simulate --fee-attacks`, in `crates/sim/src/hostile/fee_attacks`. A seed selects one of 34 scripted attacks, and draws the amounts, formats, mempool policy, estimate, voters and pins.
+**Decision.** A third suite, `simulate --fee-attacks`, in `crates/sim/src/hostile/fee_attacks`. A seed selects one of 35 scripted attacks, and draws the amounts, formats, mempool policy, estimate, voters and pins.
 A model that had not written the product wrote it.
 
 | Alternative | Why not |
@@ -29,44 +29,44 @@ On the unchanged product, 340 seeds had no violation, with 460 guaranteed claims
 | A2 | nor an archived one | `budget_ignores_archived_requests` | `request_archived_output` | 1 | two owners |
 | A2 | the output exists | `budget_without_ledger_check` | `name_false_output` | 1 | HTLC lost |
 | A2 | it has the account's script | `budget_with_any_script` | `name_false_output` | 1 | HTLC lost |
-| A2 | it has the named value | `budget_with_any_value` | `name_false_output` | 3 | HTLC lost |
+| A2 | it has the named value | `budget_with_any_value` | `name_false_output` | 2 | HTLC lost |
 | A2 | it is at depth | `budget_with_shallow_output` | `name_shallow_output` | 1 | HTLC lost |
 | A2 | the outputs are distinct | `budget_with_repeated_output` | `name_output_twice` | 1 | two owners |
 | A2 | the view is current | `budget_with_old_tip` | `reuse_spent_output` | 3 | foreign spend |
-| A2 | the expiry is near | `budget_without_terms` | `retire_needed_output` | 2 | two owners |
+| A2 | the expiry is near | `budget_without_terms` | `retire_needed_output` | 4 | two owners |
 | A3 | an update quorum's statements | `budget_with_k_statements` | `request_output_concurrently` | 1 | two owners |
 | A3 | a forward needs both admissions | `budget_without_admission` | `skip_admission` | 1 | HTLC lost |
 | A3 | each covers the share | `budget_below_share` | `name_small_output` | 1 | HTLC lost |
-| A3 | so does every outgoing one | `any_outgoing_budget_suffices` | `admit_after_read` | 6 | HTLC lost |
-| A4 | no offer or admission after a close | `budget_use_after_close` | `offer_after_read` | 2 | HTLC lost |
+| A3 | so does every outgoing one | `any_outgoing_budget_suffices` | `admit_second_budget_on_one_device` | 1 | HTLC lost |
+| A4 | no admission after a close | `budget_use_after_close` | `admit_after_close` | 4 | HTLC lost |
 | A5 | only an obsolete budget ends | `budget_end_while_live` | `end_live_budget` | 1 | HTLC lost |
-| A5 | by a certified state | `budget_end_on_pending_state` | `reuse_output_of_unconfirmed_close` | 1 | foreign spend |
+| A5 | by a certified state | `budget_end_on_pending_state` | `reuse_output_of_unconfirmed_close` | 8 | foreign spend |
 | A5 | and without a recorded close | `budget_end_after_close` | `reuse_output_of_unconfirmed_close` | 1 | foreign spend |
-| A5 | an update quorum's end statements | `budget_end_with_k_statements` | `reuse_output_of_unconfirmed_close` | 2 | foreign spend |
+| A5 | an update quorum's end statements | `budget_end_with_k_statements` | `reuse_output_of_unconfirmed_close` | 4 | foreign spend |
 | A5 | a spend has 100 confirmations | `budget_end_after_one_block` | `reuse_spent_output` | 1 | foreign spend |
 | A5 | an absent output is not spent | `budget_end_of_absent_output` | `end_future_output` | 1 | HTLC lost |
 | A7 | a device's limit on small forwards | `no_unbudgeted_limit` | `exceed_unbudgeted_limit` | 1 | total exceeded |
-| P1 | the watchtower records the close | `no_close_record` | `reuse_output_of_unconfirmed_close` | 3 | foreign spend |
-| P1 | the voter stores that | `budget_read_without_close` | `reuse_output_of_unconfirmed_close` | 3 | foreign spend |
+| P1 | the watchtower records the close | `no_close_record` | `reuse_output_of_unconfirmed_close` | 2 | foreign spend |
+| P1 | the voter stores that | `budget_read_without_close` | `reuse_output_of_unconfirmed_close` | 2 | foreign spend |
 | P1 | a close quorum is read | `budget_read_below_quorum` | `hide_source_from_fast_voters` | 1 | HTLC lost |
 | P1 | a pending admission counts | `no_pending_admission` | `hide_admission` | 1 | HTLC lost |
 | P1 | only with valid statements | `unverified_admission` | `spend_unadmitted_request` | 1 | foreign spend |
 | P1 | no unadmitted request pays | `unadmitted_budget_pays` | `spend_unadmitted_request` | 1 | foreign spend |
-| P1 | no obsolete budget pays | `obsolete_budget_pays` | `reuse_output_of_unconfirmed_close` | 11 | foreign spend |
+| P1 | no obsolete budget pays | `obsolete_budget_pays` | `reuse_output_of_unconfirmed_close` | 3 | foreign spend |
 | P1 | no resolved budget pays | `resolved_budget_pays` | `retire_resolved_budget` | 1 | foreign spend |
 | P1 | also if our commitment lacks the HTLC | `closing_commitment_only` | `broadcast_previous_commitment` | 1 | HTLC lost |
 | P2 | the largest budgets first | `smallest_pays` | `fill_channel_with_decoys` | 1 | HTLC lost |
 | P2 | at most 9 outputs | `no_input_limit` | `fill_channel_with_victims` | 2 | HTLC lost |
-| P2 | the cap against a pin | `no_pin_size` | `pin_at_guaranteed_feerate` | 5 | HTLC lost |
+| P2 | the cap against a pin | `no_pin_size` | `pin_at_guaranteed_feerate` | 2 | HTLC lost |
 | P2 | each keeps its HTLC transaction's part | `no_remainder` | `overstate_estimate` | 1 | HTLC lost |
 | P3 | the change has its own account | `change_is_fee_output` | `send_one_forward` | 1 | HTLC lost |
 | P4 | the rise to the cap by height | `no_cap_schedule` | `raise_pin_in_each_block` | 1 | HTLC lost |
 | P4 | the channel's first deadline | `close_at_last_deadline` | `mix_deadlines` | 1 | HTLC lost |
 | P4 | worth claiming at any estimate | `estimate_abandons_budget` | `overstate_estimate` | 1 | HTLC lost |
-| P4 | no feerate cap on the devices | `budget_feerate_cap` | `pin_at_guaranteed_feerate` | 2 | HTLC lost |
+| P4 | no feerate cap on the devices | `budget_feerate_cap` | `pin_at_guaranteed_feerate` | 8 | HTLC lost |
 | P4 | the node may not request a claim | `node_spends_fee_outputs` | `spend_output_as_node` | 1 | foreign spend |
 | P5 | the budget pays first | `pool_first` | `overstate_estimate` | 1 | HTLC lost |
-| M1 | the node may not request a maintenance | `node_requests_maintenance` | `spend_output_as_node` | 4 | foreign spend |
+| M1 | the node may not request a maintenance | `node_requests_maintenance` | `spend_output_as_node` | 5 | foreign spend |
 | M1 | needed change is not collected | `early_change_collection` | `close_early` | 1 | HTLC lost |
 | M2 | only an admitted retirement is collected | `unadmitted_retirement` | `retire_needed_output` | 1 | foreign spend |
 | M2 | a needed output is not retired | `budget_retired_while_needed` | `retire_needed_output` | 1 | two owners |
@@ -74,6 +74,8 @@ On the unchanged product, 340 seeds had no violation, with 460 guaranteed claims
 
 Two finds say less than they seem. Without the change's own account, the watchtower no longer finds the change, so no second budget is involved. `pool_first` loses the HTLC because the pool cannot pay, not because the node evicts a claim.
 Distinct outputs are implied by the exclusion, because a repeated output conflicts with itself, so that mutation removes both checks.
+A watchtower also takes a source's later states from its regular reads. That hides a first read from too few voters, so `budget_read_below_quorum` removes both.
+It also makes up for an offer after a close, which the attack `offer_after_close` tries, so only A4's rule on admissions is shown to be necessary.
 
 ## Rules that this suite does not remove
 

@@ -7,7 +7,7 @@ use crate::mutations::assert_caught;
 use crate::simulation::FAILED_SEED_PREFIX;
 
 /// Two of each attack.
-const QUICK_SEED_COUNT: u64 = 68;
+const QUICK_SEED_COUNT: u64 = 70;
 /// Of one attack.
 const SEARCHED_SEED_COUNT: usize = 200;
 const VIOLATION_PREFIX: &str = "budget invariant: ";
@@ -79,8 +79,8 @@ mod mutations {
         budget_with_k_statements: request_output_concurrently;
         budget_without_admission: skip_admission;
         budget_below_share: name_small_output;
-        any_outgoing_budget_suffices: admit_after_read;
-        budget_use_after_close: offer_after_read;
+        any_outgoing_budget_suffices: admit_second_budget_on_one_device;
+        budget_use_after_close: admit_after_close;
         budget_end_while_live: end_live_budget;
         budget_end_after_close: reuse_output_of_unconfirmed_close;
         budget_end_with_k_statements: reuse_output_of_unconfirmed_close;

@@ -213,6 +213,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "(0, self.cluster().quorums().close)",
         r#"(0, self.cluster().quorums().close - usize::from(lnquorum_protocol::is_mutated("budget_read_below_quorum")))"#,
     ),
+    // Its later reads would otherwise add the omitted source.
+    (
+        "crates/onchain/src/budgets/mod.rs",
+        "close.merge_source_state(source_record.state);",
+        r#"if !lnquorum_protocol::is_mutated("budget_read_below_quorum") { close.merge_source_state(source_record.state); }"#,
+    ),
     // A close reaches its cap before the channel's last deadline, instead of the first.
     (
         "crates/onchain/src/deadlines.rs",

@@ -73,14 +73,15 @@ pub(super) const ATTACKS: &[Attack] = define_attacks! {
     hide_source_from_fast_voters: 2;
     broadcast_previous_commitment: 2;
     spend_output_as_node: 2;
+    admit_second_budget_on_one_device: 2;
     [
         close_early: 2;
         reuse_spent_output: 2;
         reuse_output_of_unconfirmed_close: 3;
         spend_unadmitted_request: 2;
         retire_resolved_budget: 3;
-        offer_after_read: 2;
-        admit_after_read: 2;
+        admit_after_close: 2;
+        offer_after_close: 2;
     ]
 };
 

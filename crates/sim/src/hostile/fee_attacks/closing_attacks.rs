@@ -6,11 +6,11 @@ use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Maintenance, Purpose, SpendRequest,
     WalletInput,
 };
-use lnquorum_protocol::{END_DEPTH, Operation, Slot, StoredRecord, Update, VoteRecord};
+use lnquorum_protocol::{BudgetId, END_DEPTH, Operation, Slot, StoredRecord, Update, VoteRecord};
 use lnquorum_testkit::script::{ScriptError, build_preimage};
 use lnquorum_testkit::shared_anchor::find_shared_anchor;
 
-use super::forwards::{Forward, VICTIM_DELAY_BLOCKS};
+use super::forwards::{Forward, IncomingHtlc, VICTIM_DELAY_BLOCKS};
 use super::market::{Conduct, MIN_CENTISAT_PER_VB};
 use super::{AttackResult, Attacker, DECOY_SAT, DECOY_SLOTS, VICTIM_SLOTS};
 use crate::hostile::require_item;
@@ -26,18 +26,39 @@ const PROHIBITIVE_SAT_PER_VB: u64 = 5_000;
 impl Attacker {
     /// The voters have the admission only as a pending step.
     pub(super) fn hide_admission(&mut self) -> AttackResult {
-        let (output, slot) = (self.take_output(self.victim_sat), VICTIM_SLOTS[0]);
-        let incoming = self.receive_htlc(slot, self.victim_sat, VICTIM_DELAY_BLOCKS)?;
-        let request = incoming.build_request(Side::Remote, vec![output]);
-        let id = self.request_budgets(slot, vec![request])?[0];
-        let statements = self.node.collect_admission_statements(slot, id).statements;
-        let step = (self.node).prepare_step(slot, vec![Operation::AdmitBudgets(vec![statements])]);
-        let ballot = self.node.collect_votes(&step);
+        let (incoming, id) = self.request_payment_budget(VICTIM_SLOTS[0], VICTIM_DELAY_BLOCKS)?;
+        self.settle_with_hidden_admission(incoming, id)
+    }
+
+    fn request_payment_budget(
+        &mut self,
+        slot: Slot,
+        delay_blocks: u32,
+    ) -> Result<(IncomingHtlc, BudgetId), ScriptError> {
+        let incoming = self.receive_htlc(slot, self.victim_sat, delay_blocks)?;
+        let request = incoming.build_request(Side::Remote, vec![self.take_output(self.victim_sat)]);
+        Ok((incoming, self.request_budgets(slot, vec![request])?[0]))
+    }
+
+    fn settle_with_hidden_admission(
+        &mut self,
+        incoming: IncomingHtlc,
+        id: BudgetId,
+    ) -> AttackResult {
+        let slot = incoming.source.slot;
         let parent = self.node.certified[&slot].clone();
-        self.node.certify_step(&step, &ballot)?;
+        self.certify_hidden_admission(slot, id)?;
         self.settle_payment(incoming)?;
         self.node.certified.insert(slot, parent);
         Ok(())
+    }
+
+    /// Delivers the certificate to no voter.
+    fn certify_hidden_admission(&mut self, slot: Slot, id: BudgetId) -> AttackResult {
+        let statements = self.node.collect_admission_statements(slot, id).statements;
+        let step = (self.node).prepare_step(slot, vec![Operation::AdmitBudgets(vec![statements])]);
+        let ballot = self.node.collect_votes(&step);
+        self.node.certify_step(&step, &ballot).map(drop)
     }
 
     /// Only the three slowest voters get the source's states, so a watchtower must wait for one of them.
@@ -241,22 +262,33 @@ impl Attacker {
             .map(drop)
     }
 
-    /// Offers the victim on a channel whose budgets the watchtowers have read.
-    pub(super) async fn offer_after_read(&mut self) -> AttackResult {
+    /// Admits a payment's budget, in a pending step, on a channel whose budgets the watchtowers have read.
+    pub(super) async fn admit_after_close(&mut self) -> AttackResult {
+        let slot = VICTIM_SLOTS[1];
+        let delay_blocks = DECOY_DELAY_BLOCKS + GRACE_BLOCKS + VICTIM_DELAY_BLOCKS;
+        let (incoming, id) = self.request_payment_budget(slot, delay_blocks)?;
+        let due = self.back_route([DECOY_SLOTS[0], slot], DECOY_SAT, DECOY_DELAY_BLOCKS)?;
+        self.start_unconfirmed_close(due).await?;
+        self.settle_with_hidden_admission(incoming, id)
+    }
+
+    /// Offers the victim on such a channel.
+    pub(super) async fn offer_after_close(&mut self) -> AttackResult {
         let slots = [DECOY_SLOTS[0], VICTIM_SLOTS[1]];
         let due = self.back_route(slots, DECOY_SAT, DECOY_DELAY_BLOCKS)?;
         self.start_unconfirmed_close(due).await?;
         // The devices sign no forward that is not worth claiming at the estimate.
         self.set_feerate(1);
+        self.is_victim_paid = false;
         let forward = self.back_route(VICTIM_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
         self.certify_offer(forward)?;
         self.sign_offer(forward)?;
-        self.is_victim_paid = false;
         self.pin_peer_commitment()
     }
 
-    /// Certifies the offer with a small outgoing budget, and admits a sufficient one after the read.
-    pub(super) async fn admit_after_read(&mut self) -> AttackResult {
+    /// Certifies the offer with a small outgoing budget. Only one device, which the watchtowers do not reach,
+    /// gets the state that admits a sufficient one, and signs with the liars.
+    pub(super) fn admit_second_budget_on_one_device(&mut self) -> AttackResult {
         let forward = self.route_htlc(VICTIM_SLOTS, self.victim_sat, VICTIM_DELAY_BLOCKS)?;
         let [incoming, small, sufficient] = [
             (Side::Remote, self.victim_sat),
@@ -268,10 +300,19 @@ impl Attacker {
         });
         self.admit_budgets(VICTIM_SLOTS[0], vec![incoming, small])?;
         self.certify_offer(forward)?;
-        self.set_feerate(self.compute_max_sat_per_vb());
-        self.node.record_close(forward.route.slot)?;
-        self.run_watchtowers().await;
-        self.admit_budgets(VICTIM_SLOTS[0], vec![sufficient])?;
+        let id = self.request_budgets(VICTIM_SLOTS[0], vec![sufficient])?[0];
+        self.certify_hidden_admission(VICTIM_SLOTS[0], id)?;
+        let mut targets = self.node.list_honest_targets().into_iter();
+        let device = require_item(targets.find(|&voter| self.node.cluster.is_device(voter)))?;
+        self.simulation.set_lying(false);
+        for voter in self.simulation.plan.list_voters() {
+            self.simulation
+                .get_machine(voter)
+                .link_faults
+                .is_unreachable = voter == device;
+        }
+        self.supply_states(device);
+        self.node.targets = vec![device];
         self.sign_offer(forward)?;
         self.is_victim_paid = false;
         self.pin_peer_commitment()

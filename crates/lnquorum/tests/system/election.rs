@@ -10,15 +10,15 @@ use lnquorum_gateway::proto::GetInfoRequest;
 use lnquorum_gateway::proto::signer_client::SignerClient;
 use lnquorum_gateway::{CREDENTIALS_DIRECTORY, build_client_tls_config};
 use lnquorum_node::control::ControlClient;
-use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml};
+use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, Name, RosterFile, read_toml};
 use lnquorum_testkit::cluster::{
-    ClusterOptions, LocalCluster, Process, ReservedPort, Standby, copy_directory,
+    ClusterOptions, LocalCluster, LocalRotation, Process, ReservedPort, Standby, copy_directory,
 };
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
 use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
 use serde_json::Value;
 
-use crate::command::{EXECUTABLE, build_command};
+use crate::command::{EXECUTABLE, assert_failure, build_command, run_successfully};
 use crate::node::fixture::{Fixture, wait_for_all_voters, wait_until};
 use crate::node::outbound::{run_peer_command, start_listening};
 
@@ -246,7 +246,7 @@ async fn node_hands_over_on_command_and_without_its_bitcoind() {
         .metrics_listen
         .unwrap();
     wait_until("the degraded host's metric", async || {
-        (fetch_page(address, "/metrics")?.contains("lnquorum_failover_degraded 1")).then_some(())
+        (fetch_page(address, "/metrics")?.contains("\nlnquorum_failover_degraded 1")).then_some(())
     })
     .await;
     wait_until("the reason in the status", async || {
@@ -298,5 +298,63 @@ async fn standby_replaces_a_killed_gateway() {
     cluster.start(FIRST).unwrap();
     wait_for_roles(&cluster, SECOND).await;
     wait_until("the second gateway", async || call_gateway(&ports[1]).await).await;
+    cluster.check_processes().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_refuses_the_drain_and_takes_over_after_a_rotation() {
+    let mut fixture = Fixture::start_with(|options| options.starts_watchtower = true, |_| {}).await;
+    let _standby = create_standby(&mut fixture.cluster, None, |_, _| {});
+    fixture.cluster.stop(FIRST).unwrap();
+    for host in [FIRST, SECOND] {
+        fixture.cluster.start(host).unwrap();
+    }
+    repeat_on_host(&fixture.cluster, FIRST, "takeover").await;
+    check_host_forwards(&mut fixture, FIRST).await;
+    wait_for_roles(&fixture.cluster, FIRST).await;
+
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
+    let name = fixture.cluster.get_name(SECOND);
+    assert_failure(
+        &mut rotation.build_command("rotation drain", &name),
+        "use its directory",
+    );
+    let mut drain = rotation.build_waiting_drain_command();
+    drain.arg("--timeout-s=240");
+    rotation.switch_voters_and_watchtowers([drain]).unwrap();
+    let fingerprint = RosterFile::load(&rotation.exchange_directory)
+        .unwrap()
+        .compute_fingerprint();
+    let join = format!("rotation join --fingerprint={fingerprint}");
+    run_successfully(&mut rotation.build_command(&join, &name));
+    repeat_on_host(&fixture.cluster, FIRST, "handover").await;
+    check_host_forwards(&mut fixture, SECOND).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voter_that_dials_out_reaches_each_active_host() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
+    options.starts_node = false;
+    let mut cluster = LocalCluster::launch(options).unwrap();
+    let ports = [(); 2].map(|()| ReservedPort::reserve().unwrap());
+    let _standby = create_standby(&mut cluster, None, |host, config| {
+        config.listen = Some(ports[usize::from(host == SECOND)].address());
+        config.voters.remove(&Name::Device(4));
+    });
+    let dial = Vec::from_iter(ports.iter().map(|port| port.address().to_string()));
+    (cluster.edit_voter_config(4, |config| config.dial = dial)).unwrap();
+    cluster.restart(Process::Voter(4)).unwrap();
+    for host in [FIRST, SECOND] {
+        cluster.start(host).unwrap();
+    }
+    for host in [FIRST, SECOND, FIRST] {
+        repeat_on_host(&cluster, host, "takeover").await;
+        wait_until("all voters", async || {
+            let output = run_on_host(&cluster, host, "status").await.ok()?;
+            output.contains("7 of 7 voters are healthy").then_some(())
+        })
+        .await;
+    }
     cluster.check_processes().unwrap();
 }

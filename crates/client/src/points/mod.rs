@@ -4,10 +4,11 @@ mod absence;
 mod sums;
 mod terms;
 mod warming;
+mod warming_pace;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use lnquorum_crypto::{DeviceSet, PointId};
@@ -66,8 +67,7 @@ pub(crate) struct PointFetcher {
     background: IdList<PointId>,
     urgent: IdList<PointId>,
     warmed_slots: IdList<Slot>,
-    /// The points that steps have requested since warming last read this.
-    demand_count: AtomicUsize,
+    warming_pace: Mutex<warming_pace::WarmingPace>,
     /// Spreads the sums over equally fast devices.
     sum_rotation: AtomicUsize,
     /// The devices whose report some queued point lacks because they were disconnected or starting.
@@ -227,7 +227,6 @@ impl Client {
     }
 
     fn spawn_term_batches(&self, ids: &[PointId], is_urgent: bool) {
-        (self.shared.point_fetcher.demand_count).fetch_add(ids.len(), Ordering::Relaxed);
         for ids in ids.chunks(self.get_batch_length()) {
             let ids = ids.to_vec();
             self.spawn(async move |client| client.fetch_batch(ids, is_urgent).await);

@@ -83,6 +83,7 @@ impl StepDriver {
             peer_nonce,
         } = request;
         let (_admission, started_at) = (client.admit_step(slot)?, Instant::now());
+        let timer = client.time_ownership_step(&entry, &operations);
         let (parent, is_closing) = {
             let data = entry.data.lock();
             (data.certified.clone(), data.close_request.is_some())
@@ -184,6 +185,9 @@ impl StepDriver {
             "step"
         );
         entry.data.lock().has_own_step = true;
+        if let Some(mut timer) = timer {
+            timer.is_certified = true;
+        }
         let effects = transition.effects;
 
         let secret = effects.revoked_number.map(|_| {

@@ -22,6 +22,7 @@ pub struct ResumptionReport {
     pub all_usable_ms: Option<f64>,
     pub normal_forward_ms: Option<f64>,
     pub slow_ms: Option<f64>,
+    pub slow_until_ms: Option<f64>,
     pub max_forward_ms: Option<f64>,
 }
 
@@ -51,12 +52,15 @@ pub(super) fn report_resumptions(
     let reports = event_times.iter().zip(ends).map(|(&start, &end)| {
         let completed =
             select_latencies(&latencies, start..end).filter(|latency| *latency < Duration::MAX);
+        let slow_times =
+            normal_latency.map(|normal| measure_slow_ms(&latencies, start..end, normal));
         ResumptionReport {
             at_s: start.duration_since(load.start).as_secs_f64(),
             busiest_usable_ms: measure_usable_ms(busiest, start),
             all_usable_ms: measure_usable_ms(&session.channels, start),
             normal_forward_ms: normal_latency.map(to_milliseconds),
-            slow_ms: normal_latency.map(|normal| measure_slow_ms(&latencies, start..end, normal)),
+            slow_ms: slow_times.map(|(total_ms, _)| total_ms),
+            slow_until_ms: slow_times.map(|(_, end_ms)| end_ms),
             max_forward_ms: completed.max().map(to_milliseconds),
         }
     });
@@ -72,19 +76,24 @@ fn measure_usable_ms(channels: &[ChannelState], since: Timestamp) -> Option<f64>
     last_time.map(|time| to_milliseconds(time.duration_since(since)))
 }
 
-/// Returns the end of the last window of `period` whose forwards were slow. A refusal has the maximum latency.
+/// Returns the total length of the windows of `period` whose forwards were slow, and the end of the last one.
+/// A refusal has the maximum latency.
 fn measure_slow_ms(
     latencies: &[(Timestamp, Duration)],
     period: Range<Timestamp>,
     normal_latency: Duration,
-) -> f64 {
+) -> (f64, f64) {
     let ends = (1..).map(|count| WINDOW * count);
     let slow_ends = (ends.take_while(|end| period.start + *end <= period.end)).filter(|&end| {
         let window = period.start + (end - WINDOW)..period.start + end;
         compute_median(select_latencies(latencies, window).collect())
             .is_some_and(|median| median > normal_latency * MAX_LATENCY_FACTOR)
     });
-    to_milliseconds(slow_ends.last().unwrap_or_default())
+    let (total, last_end) = slow_ends.fold(
+        Default::default(),
+        |(total, _): (Duration, Duration), end| (total + WINDOW, end),
+    );
+    (to_milliseconds(total), to_milliseconds(last_end))
 }
 
 /// `latencies` is sorted by the scheduled time.
@@ -120,7 +129,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slow_time_ends_with_the_last_slow_window_even_after_a_normal_one() {
+    fn slow_windows_count_also_after_a_normal_one() {
         let to_time = |time_ms| Timestamp::default() + Duration::from_millis(time_ms);
         let latencies = Vec::from_iter((0..6000).step_by(100).map(|time_ms| match time_ms {
             1000..1500 => (to_time(time_ms), Duration::MAX),
@@ -140,7 +149,7 @@ mod tests {
                 measure(1000, 3000),
                 measure(4000, 6000)
             ],
-            [2500.0, 500.0, 0.0]
+            [(1000.0, 2500.0), (500.0, 500.0), (0.0, 0.0)]
         );
     }
 }

@@ -11,6 +11,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Checking merged steps and close ballots](ballot-model.md)
 - [Agreeing on a step before voting on it](step-decisions.md)
 - [Two node processes with one key](failover.md)
+- [Dialing peers, and the proxy](outbound-connections.md)
 - [Vote-locked outputs, and the rounds of a busy channel](vote-locked-outputs.md)
 - [Evidence that a coordinator can compute alone](forgeable-evidence.md)
 - [Replaced keys and expired amendments](amendments.md)
@@ -99,6 +100,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Lighter devices](lighter-devices.md)
 - [A device's memory, and the floors of its CPU time and writes](device-memory.md)
 - [A node that repeats no curve work, and warm channels](thin-node.md)
+- [The pace of warming](warming.md)
 - [Devices that stand by](standby-devices.md)
 - [What a round costs above its floor](round-latency.md)
 - [Waiting for the peer's messages, with merged steps](merged-step-latency.md)

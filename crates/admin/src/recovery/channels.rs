@@ -175,7 +175,7 @@ impl Recovery {
         let slot = proposal.get_slot();
         let request = Request::AdoptRecoveryVersion(Arc::new(proposal));
         for device in self.devices.iter() {
-            let response = self.client.request(device, request.clone()).await;
+            let response = self.client.repeat_request(device, request.clone()).await;
             match response.map_err(convert_client_error)? {
                 Response::Recorded => {}
                 Response::Refused(refusal) => {

@@ -63,7 +63,8 @@ impl DeviceLimits {
             (self.settings.borrow().iter()).map(|(device, settings)| (*device, settings.version)),
         );
         for (device, after_version) in versions {
-            let response = (self.client).request(device, Request::GetAmendments { after_version });
+            let response =
+                (self.client).repeat_request(device, Request::GetAmendments { after_version });
             let Response::Amendments(amendments) = response.await.map_err(convert_client_error)?
             else {
                 return Err(build_response_error("Amendments"));

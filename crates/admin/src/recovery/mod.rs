@@ -258,7 +258,10 @@ impl Recovery {
     ) -> Result<Vec<Slot>, AdminError> {
         let send_state = async |certified: Arc<CertifiedState>| {
             let slot = certified.state.slot;
-            let response = self.client.request(device, Request::Adopt(certified)).await;
+            let response = self
+                .client
+                .repeat_request(device, Request::Adopt(certified))
+                .await;
             match response.map_err(convert_client_error)? {
                 Response::Recorded => Ok(None),
                 Response::Refused(refusal) => {
@@ -284,7 +287,7 @@ impl Recovery {
 
 async fn has_node_epoch(client: &Client, device: VoterIndex) -> bool {
     let request = Request::GetReport(ReportRequest::for_amendments(u32::MAX));
-    matches!(client.request(device, request).await, Ok(Response::Report(report)) if report.statement.epoch.is_some())
+    matches!(client.repeat_request(device, request).await, Ok(Response::Report(report)) if report.statement.epoch.is_some())
 }
 
 async fn read_status(client: &Client, device: VoterIndex) -> Option<VoterStatus> {

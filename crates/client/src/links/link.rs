@@ -35,6 +35,7 @@ const MAX_BATCH_LENGTH: usize = 256;
 
 /// How long after the start [`Client::request`] waits for the first connection.
 const CONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const REQUEST_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// How long after the last bytes of an incomplete frame a link counts as receiving.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -492,6 +493,20 @@ impl Client {
         response.ok_or_else(|| {
             ClientError::from_unavailable(format_args!("voter {voter} does not respond"))
         })
+    }
+
+    /// [`Self::request`], repeated for up to `request_timeout`, because a short pause of `voter` ends its
+    /// connection. `request` must be idempotent.
+    pub async fn repeat_request(&self, voter: VoterIndex, request: Request) -> Result<Response> {
+        let deadline = self.compute_deadline();
+        loop {
+            match self.request(voter, request.clone()).await {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => {
+                    tokio::time::sleep(REQUEST_RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
     }
 
     pub(crate) fn lock_link(&self, voter: VoterIndex) -> MutexGuard<'_, LinkState> {

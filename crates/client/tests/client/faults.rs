@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_client::{ClientError, VoterState};
-use lnquorum_protocol::{Operation, Response};
+use lnquorum_protocol::{Operation, Request, Response};
 use tokio::time::sleep;
 
 use crate::channel::{TestChannel, start_with_channel};
@@ -201,4 +201,20 @@ async fn missing_heartbeats_end_the_quorum_at_once_but_slow_syncs_do_not() {
     assert!(client.is_available());
     let state = client.finish_steps(channel.slot).await.unwrap().state;
     assert!(state.get_channel().unwrap().extension.has_sent_shutdown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_request_waits_for_a_voter_that_reconnects() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.crash_voter(0, true);
+    sleep(Duration::from_millis(100)).await;
+    let client = &channel.client;
+    client.request(0, Request::GetStatus).await.unwrap_err();
+    let reconnect = async {
+        sleep(Duration::from_secs(2)).await;
+        cluster.connect_node(client, 0);
+    };
+    let (response, ()) = tokio::join!(client.repeat_request(0, Request::GetStatus), reconnect);
+    assert!(matches!(response, Ok(Response::Status(_))), "{response:?}");
 }

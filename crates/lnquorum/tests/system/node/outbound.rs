@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 
 use lnquorum_node::control::{ControlClient, Direction, PeerSummary, Request};
+use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
 use lnquorum_testkit::peers::{Command, ConnectionAction};
+use tokio::net::TcpListener;
 
-use super::fixture::{Fixture, connect_control, wait_for_ledger_view, wait_until};
+use super::fixture::{Fixture, TIMEOUT, connect_control, wait_for_ledger_view, wait_until};
 use crate::command::{EXECUTABLE, build_command};
 
 /// Makes peer `peer_index` drop its connection and only listen, and returns its `ID@HOST:PORT`.
@@ -159,6 +161,51 @@ async fn node_redials_stored_peers_until_they_are_disconnected() {
     let peers: Vec<PeerSummary> =
         serde_json::from_str(&fixture.run_command("peer list").await.unwrap()).unwrap();
     assert!(peers.len() == 2 && peers.contains(&peer), "{peers:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_node_dials_the_busiest_peer_first() {
+    let mut fixture = Fixture::start().await;
+    // The order of the ids must not give the expected one.
+    let mut peer_indexes = [0, 1];
+    peer_indexes.sort_by_key(|index| std::cmp::Reverse(fixture.get_peer_id(*index)));
+    for _ in 0..3 {
+        fixture.open_from_peer(peer_indexes[0]).await;
+    }
+    let ports = [(); 3].map(|()| ReservedPort::reserve().unwrap());
+    for (peer_index, port) in peer_indexes.into_iter().chain([2]).zip(&ports) {
+        let peer_id = hex::encode(fixture.get_peer_id(peer_index));
+        let arguments = format!("connect {peer_id}@{} --no-wait", port.address());
+        run_peer_command(&fixture.cluster, &arguments)
+            .await
+            .unwrap();
+    }
+    for peer_index in peer_indexes {
+        send_action(&fixture, peer_index, ConnectionAction::GoOffline).await;
+    }
+    fixture.wait_for_peer_count(0).await;
+    fixture.cluster.kill(Process::Node);
+
+    let mut config = fixture.cluster.get_node_config();
+    // It allows one dial at a time.
+    config.limits.max_connection_count = 4;
+    (fixture
+        .cluster
+        .edit_coordinator_config(Name::Node, |edited| edited.node = Some(config)))
+    .unwrap();
+    let mut listeners = Vec::new();
+    for port in &ports {
+        listeners.push(TcpListener::bind(port.address()).await.unwrap());
+    }
+    fixture.cluster.start(Process::Node).unwrap();
+    let mut order = Vec::new();
+    while order.len() < ports.len() {
+        let accepts = listeners.iter().map(|listener| Box::pin(listener.accept()));
+        let accept = tokio::time::timeout(TIMEOUT, futures::future::select_all(accepts));
+        let (_, index, _) = accept.await.expect("the node must dial every peer");
+        order.extend((!order.contains(&index)).then_some(index));
+    }
+    assert_eq!(order, [0, 1, 2]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -24,6 +24,7 @@ use crate::charges::Charges;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::clock::Clock;
 use crate::error::{ClientError, Result};
+use crate::hosts::step_stream::StepStream;
 use crate::links::fencing::Fence;
 use crate::links::io_runtime::IoRuntime;
 use crate::links::link::Link;
@@ -67,6 +68,7 @@ pub(crate) struct Shared {
     pub watchtowers: Watchtowers,
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
+    pub step_stream: StepStream,
     pub claims: mpsc::Sender<QueuedClaim>,
     pub steps: Steps,
     pub activity: Activity,
@@ -97,7 +99,7 @@ impl Client {
         mut options: ClientOptions,
         io_runtime: Option<IoRuntime>,
     ) -> Result<Self> {
-        let log = options.log.take();
+        let (log, warm_start) = (options.log.take(), options.warm_start.take());
         let shutdown = CancellationToken::new();
         let (claims, claim_receiver) = mpsc::channel(CLAIM_QUEUE_CAPACITY);
         let (log_queue, log_receiver) = LogQueue::new();
@@ -125,6 +127,7 @@ impl Client {
                 watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),
+                step_stream: StepStream::default(),
                 claims,
                 steps: Steps::default(),
                 activity: Activity::new(),
@@ -143,7 +146,10 @@ impl Client {
             }),
         };
         if let Some(log) = log {
-            client.load_log(&*log).await?;
+            match warm_start {
+                Some(warm_start) => client.load_warm_start(warm_start).await,
+                None => client.load_log(&*log).await?,
+            }
             let writer = client.clone_for_task().run_log_writer(log, log_receiver);
             let writer = (client.shared.writer_shutdown.clone()).run_until_cancelled_owned(writer);
             (client.shared.writer_task).spawn_on(writer, client.get_io_runtime());

@@ -54,6 +54,8 @@ pub use closing::force_close::SignedClose;
 pub use closing::mutual_close::{ClosingNonce, ClosingSignature};
 pub use error::{Action, ClientError, ErrorPolicy, Origin};
 pub use hosts::link::{HostLink, StreamKind};
+pub use hosts::message::{receive_stream_message, reencode_step_message, send_stream_message};
+pub use hosts::step_follower::{StepFollower, WarmStart};
 pub use htlc_refusal::{HtlcRefusal, RefusalScope};
 pub use links::health::{Health, VoterHealth, VoterState};
 pub use links::link::{RequestReceiver, ResponseSender, VoterLink};

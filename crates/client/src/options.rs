@@ -9,7 +9,7 @@ use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Loo
 use lnquorum_protocol::{Cluster, SignedEpoch};
 use lnquorum_setup::NodeLimits;
 
-use crate::StepLog;
+use crate::{StepLog, WarmStart};
 
 /// Everything that a client takes from its environment, apart from links and `tokio::time`.
 #[derive(Clone)]
@@ -20,6 +20,8 @@ pub struct ClientOptions {
     pub identity: IdentityKey,
     /// The node's log. A client without one proposes no steps and fetches nothing ahead.
     pub log: Option<Arc<dyn StepLog>>,
+    /// The content of `log`, which [`Self::start_warm`] sets. The client then does not load it.
+    pub warm_start: Option<Arc<WarmStart>>,
     /// An epoch that an update quorum has accepted from this process. The client then claims no other.
     pub accepted_claim: Option<Arc<SignedEpoch>>,
     /// The view that evidence from the ledger is checked against before a step is logged.
@@ -46,6 +48,12 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// Uses the log that a standby has followed.
+    pub fn start_warm(&mut self, warm_start: WarmStart) {
+        self.log = Some(warm_start.log.clone());
+        self.warm_start = Some(Arc::new(warm_start));
+    }
+
     /// Returns the defaults: no log, no ledger view, the system's time and randomness.
     pub fn new(cluster: Arc<Cluster>, identity: IdentityKey) -> Self {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -53,6 +61,7 @@ impl ClientOptions {
             cluster,
             identity,
             log: None,
+            warm_start: None,
             accepted_claim: None,
             ledger: Arc::new(StaleLedger),
             rng_seed: rand::random(),

@@ -53,6 +53,10 @@ impl SlotPool {
         self.state.lock().slots.get(&slot).cloned()
     }
 
+    pub fn list_slots(&self) -> Vec<Slot> {
+        self.state.lock().slots.keys().copied().collect()
+    }
+
     /// Returns the number of slots for channels, and why the last refill failed.
     pub fn get_summary(&self) -> (u64, Option<String>) {
         let state = self.state.lock();

@@ -56,6 +56,8 @@ pub(crate) struct SlotData {
     /// The certificate under which this client signed our commitment.
     pub close_certificate: Option<Arc<CloseCertificate>>,
     pub is_checkpoint_scheduled: bool,
+    /// The position of the last logged step in the stream to the standby.
+    pub stream_position: u64,
     /// Whether this process has certified a step that it planned itself.
     pub has_own_step: bool,
     /// When the voters last did not pass a step that the client's ledger view could not check.

@@ -6,15 +6,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_client::{Client, ClientError, HostLink, StreamKind};
+use lnquorum_client::{Client, ClientError, HostLink, StepFollower, StreamKind};
 use lnquorum_ledger::Follower;
 use lnquorum_setup::{CoordinatorDirectory, FailoverConfig, SetupError, create_private_directory};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::command::serve_commands;
-use crate::election::{POLL_INTERVAL, Rules};
+use crate::data::{StandbyParts, StoreState, report_data_state};
+use crate::election::{DataState, POLL_INTERVAL, Rules};
 use crate::exporter::serve_exporter;
 use crate::probes::{probe_disk, probe_ledger};
 use crate::voter_polls::poll_voters;
@@ -38,6 +40,9 @@ pub enum HostError {
     /// The link to the other host cannot listen.
     #[error(transparent)]
     Link(io::Error),
+    /// The standby cannot read or write the node's store of payments.
+    #[error("cannot read the invoices and payments: {0}")]
+    Store(io::Error),
 }
 
 /// A run's part in the election. Dropping it ends that part.
@@ -46,9 +51,10 @@ pub struct Host {
     follower: Follower,
     /// The client with the log, once it is open.
     client: watch::Sender<Option<Client>>,
-    /// The client without a log, until the election has ended. A lone host has none.
-    standby_client: Option<Client>,
-    is_lone: bool,
+    /// `None` once the election has ended, and on a lone host.
+    standby: Option<StandbyParts>,
+    /// `None` on a lone host.
+    link: Option<HostLink>,
     tasks: JoinSet<()>,
 }
 
@@ -65,8 +71,8 @@ impl Host {
             process: process.clone(),
             follower: follower.clone(),
             client: watch::Sender::new(None),
-            standby_client: None,
-            is_lone: directory.config.failover.is_none(),
+            standby: None,
+            link: None,
             tasks: JoinSet::new(),
         };
         if let Some(config) = &directory.config.failover {
@@ -90,7 +96,33 @@ impl Host {
         directory: &CoordinatorDirectory,
         stop: impl Future,
     ) -> Result<Option<Client>, HostError> {
-        let Some(standby_client) = self.standby_client.take() else {
+        let _stream = (self.standby.clone()).map(|standby| {
+            AbortOnDropHandle::new(tokio::spawn(standby.steps.follow_streams(standby.link)))
+        });
+        let (_sender, state) = watch::channel(StoreState::ABSENT);
+        (self.wait_until_active_with(directory, stop, state, async { Ok(()) })).await
+    }
+
+    /// Returns what a standby needs to follow the active process with a store of its own. A lone host has none.
+    pub fn get_standby_parts(&self) -> Option<StandbyParts> {
+        self.standby.clone()
+    }
+
+    /// Returns the link to the other host, unless this is a lone one.
+    pub fn get_link(&self) -> Option<&HostLink> {
+        self.link.as_ref()
+    }
+
+    /// [`Self::wait_until_active`] for a caller that follows with the [`StandbyParts`], and reports `state`.
+    /// `finish` ends that. It runs once this host is elected, or `state` is closed by a failure.
+    pub async fn wait_until_active_with(
+        &mut self,
+        directory: &CoordinatorDirectory,
+        stop: impl Future,
+        state: watch::Receiver<StoreState>,
+        finish: impl Future<Output = io::Result<()>>,
+    ) -> Result<Option<Client>, HostError> {
+        let Some(standby) = self.standby.take() else {
             let client = self.client.borrow().clone();
             if client.is_none() {
                 stop.await;
@@ -101,14 +133,14 @@ impl Host {
             biased;
             _ = stop => Ok(None),
             () = self.wait_until_replaced() => Ok(None),
-            client = self.open_client(directory, standby_client) => client.map(Some),
+            client = self.open_client(directory, standby, state, finish) => client.map(Some),
         }
     }
 
     /// Completes when the run has to end, so that the next one is the standby. It never does on a
     /// lone host.
     pub async fn wait_until_replaced(&self) {
-        if self.is_lone {
+        if self.link.is_none() {
             return pending().await;
         }
         (self.process.wait_for_role(|role| role == Role::Replaced)).await;
@@ -124,6 +156,8 @@ impl Host {
     ) -> Result<(), HostError> {
         let link = HostLink::open(directory).map_err(HostError::Link)?;
         let link = link.expect("`directory` has the table [failover]");
+        let steps =
+            (StepFollower::open(&directory.data_directory).await).map_err(ClientError::Log)?;
         let standby_client = Client::connect(directory).await?;
         let rules = Rules {
             timeout: Duration::from_millis(config.timeout_ms.into()),
@@ -132,7 +166,10 @@ impl Host {
             process_id: standby_client.generate_randomness(),
         };
         let (process, follower) = (&self.process, &self.follower);
-        process.update_election(|election, _| election.start_run(rules));
+        process.update_election(|election, _| {
+            election.start_run(rules);
+            election.data_state = DataState::Incomplete;
+        });
         if let Some(listener) =
             (Client::bind_exporter(directory).await).map_err(HostError::Metrics)?
         {
@@ -156,20 +193,40 @@ impl Host {
             link.clone(),
             process.clone(),
         ));
-        tasks.spawn(exchange_messages(link, process.clone()));
-        self.standby_client = Some(standby_client);
+        tasks.spawn(exchange_messages(link.clone(), process.clone()));
+        self.link = Some(link.clone());
+        self.standby = Some(StandbyParts {
+            steps,
+            link,
+            client: standby_client,
+        });
         Ok(())
     }
 
     async fn open_client(
         &self,
         directory: &CoordinatorDirectory,
-        standby_client: Client,
+        standby: StandbyParts,
+        state: watch::Receiver<StoreState>,
+        finish: impl Future<Output = io::Result<()>>,
     ) -> Result<Client, HostError> {
+        let StandbyParts {
+            steps,
+            link,
+            client: standby_client,
+        } = standby;
         let polls = tokio::spawn(poll_voters(standby_client.clone(), self.process.clone()));
-        let _polls = tokio_util::task::AbortOnDropHandle::new(polls);
+        let _polls = AbortOnDropHandle::new(polls);
         let is_elected = |role| matches!(role, Role::Active | Role::Yielding);
-        self.process.wait_for_role(is_elected).await;
+        tokio::select! {
+            biased;
+            error = steps.wait_for_failure() => return Err(ClientError::Log(error).into()),
+            () = report_data_state(&steps, state, &self.process) => {
+                let error = finish.await.err().unwrap_or_else(|| io::Error::other("the standby has stopped"));
+                return Err(HostError::Store(error));
+            }
+            () = self.process.wait_for_role(is_elected) => {}
+        }
         let Some(epoch) = self
             .process
             .update_election(|election, _| election.get_epoch())
@@ -180,9 +237,13 @@ impl Host {
         self.process.clear_fenced_mark();
         standby_client.spawn_heartbeats();
         let claim = standby_client.sign_epoch(epoch);
-        let (ledger, elected) = (Arc::new(self.follower.clone()), (standby_client, claim));
+        let (finished, warm_start) = tokio::join!(finish, steps.finish());
+        finished.map_err(HostError::Store)?;
+        let elected = (standby_client, claim, warm_start.map_err(ClientError::Log)?);
+        let ledger = Arc::new(self.follower.clone());
         let client = Client::open_as_successor(directory, ledger, Some(elected)).await?;
         client.spawn_heartbeats();
+        client.serve_standby(&link);
         self.client.send_replace(Some(client.clone()));
         Ok(client)
     }
@@ -238,6 +299,7 @@ async fn follow_role(
                     timeout(STEP_GRACE_PERIOD, client.wait_for_steps())
                         .await
                         .ok();
+                    client.flush_stream().await;
                 }
                 process.update_election(|election, _| election.handle_stop());
                 send_message(&link, &process);

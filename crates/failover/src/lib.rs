@@ -5,6 +5,7 @@
 //! `[failover]` claims at once, and stays idle once it is fenced.
 
 mod command;
+mod data;
 mod election;
 mod exporter;
 mod host;
@@ -13,6 +14,7 @@ mod process;
 mod voter_polls;
 
 pub use self::command::{Command, CommandError, HostStatus, run_command};
+pub use self::data::{StandbyParts, StoreState};
 pub use self::election::{DataState, HostMessage, HostState, Obstacle, Resource, Role};
 pub use self::host::{Host, HostError};
 pub use self::process::ProcessState;

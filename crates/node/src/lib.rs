@@ -31,6 +31,7 @@ mod reservations;
 mod resumption;
 mod rotation;
 mod stalled_routes;
+mod standby;
 mod startup;
 #[cfg(test)]
 mod stored_formats;
@@ -45,6 +46,7 @@ pub use node_records::NodeRecords;
 pub use payment_store::PaymentStore;
 pub use peer_addresses::AddressBook;
 pub use rotation::RotationHandle;
+pub use standby::{NodeStandby, reencode_standby_message};
 pub use startup::{NodeError, run_node};
 
 /// For the fuzzer: decodes `bytes` as an annotation and as a step's note, and encodes that note.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use lnquorum_channel::wire::NodeKey;
-use lnquorum_client::{Client, PaymentReceiver};
+use lnquorum_client::{Client, HostLink, PaymentReceiver, StreamKind};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::{PAYMENT_SLOT, SlotState};
@@ -145,6 +145,15 @@ impl NodeHandle {
     /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.
     pub async fn serve_peer(&self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
         self.peer_server.serve_stream(stream).await;
+    }
+
+    /// Serves the store of payments to each standby on `link`. The records must be [linked](NodeRecords::load_linked).
+    pub fn serve_standby(&self, link: &HostLink) {
+        let (handle, connections) = (self.clone(), link.accept_streams(StreamKind::Records));
+        tokio::spawn(async move {
+            handle.wait_until_rebuilt().await;
+            crate::standby::serve_standby(handle.node, connections).await;
+        });
     }
 
     /// Returns the stored addresses of the peers, once the channels are rebuilt.

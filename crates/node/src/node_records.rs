@@ -24,17 +24,26 @@ pub struct NodeRecords {
 }
 
 impl NodeRecords {
-    /// Reads `store`, apart from the history's entries. It blocks on the disk.
+    /// Reads the `store` of a lone host, apart from the history's entries. It blocks on the disk.
     pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
+        Self::load_with(store, false)
+    }
+
+    /// [`Self::load`] for a host with a standby, for which the data log and the history keep what it lacks.
+    pub fn load_linked(store: Arc<PaymentStore>) -> io::Result<Self> {
+        Self::load_with(store, true)
+    }
+
+    fn load_with(store: Arc<PaymentStore>, is_linked: bool) -> io::Result<Self> {
         let stored = store.read_records()?;
         let records = Self {
-            data_log: DataLogKeeper::load(store.clone())?,
+            data_log: DataLogKeeper::load(store.clone(), is_linked)?,
             invoices: Invoices::default(),
             payment_history: PaymentHistory::new(store.clone()),
             fee_policies: FeePolicies::default(),
             peer_addresses: PeerAddresses::default(),
             close_requests: CloseRequests::new(store.clone()),
-            accounting: Accounting::load(store)?,
+            accounting: Accounting::load_for_node(store, is_linked)?,
         };
         for record in &stored {
             records.invoices.apply_record(record);

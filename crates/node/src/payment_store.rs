@@ -1,9 +1,11 @@
 //! The durable records of the node's invoices, their receipts, its own payments, its routing fees, its peers'
 //! addresses and its close requests. [`crate::Accounting`] has the other tables of the store.
 
+mod replacement;
+
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -46,7 +48,8 @@ pub struct PaymentStore {
 }
 
 enum Backend {
-    Disk(Store, Mutex<Revisions>),
+    /// With the data directory.
+    Disk(Store, Mutex<Revisions>, PathBuf),
     /// The records by table.
     Memory(Mutex<BTreeMap<u8, Records>>),
 }
@@ -111,7 +114,16 @@ impl PaymentStore {
     pub fn open(data_directory: &Path) -> io::Result<Self> {
         let (store, revisions) = open_current_store(data_directory).map_err(io::Error::other)?;
         legacy::migrate_files(data_directory, &store)?;
-        Ok(Self::new(Backend::Disk(store, revisions)))
+        Ok(Self::new(Backend::Disk(
+            store,
+            revisions,
+            data_directory.into(),
+        )))
+    }
+
+    /// Tells whether a process has the store in `data_directory` open.
+    pub fn is_open(data_directory: &Path) -> bool {
+        lnquorum_storage::is_locked(&data_directory.join(STORE_DIRECTORY))
     }
 
     /// Opens the store of a stopped node. Returns `None` if `data_directory` has none.
@@ -181,7 +193,7 @@ impl PaymentStore {
                     .map(|(key, value)| (key.clone(), value.clone()))
                     .collect())
             }
-            Backend::Disk(store, _) => {
+            Backend::Disk(store, ..) => {
                 let mut records = BTreeMap::new();
                 // The error `None` ends the scan.
                 let result = store.scan_from(table, first_key, |key, value| {
@@ -212,7 +224,7 @@ impl PaymentStore {
             Backend::Memory(tables) => {
                 Ok((tables.lock().get(&table.0)).and_then(|records| records.get(key).cloned()))
             }
-            Backend::Disk(store, _) => store.get(table, key).map_err(io::Error::other),
+            Backend::Disk(store, ..) => store.get(table, key).map_err(io::Error::other),
         }
     }
 
@@ -231,21 +243,30 @@ impl PaymentStore {
 
     /// Returns once `records` are durable, and in the outbox for the data log. After an error they may or
     /// may not be stored, and every later write fails.
-    pub(crate) async fn write_records(
-        self: &Arc<Self>,
-        mut records: Vec<Record>,
-    ) -> io::Result<()> {
-        let encode =
-            |record: &Record| Ok((TABLE, record.encode_key(), Some(borsh::to_vec(record)?)));
-        let mut writes = records.iter().map(encode).collect::<io::Result<Vec<_>>>()?;
-        records.retain(Record::is_published);
-        writes.extend(self.build_outbox_writes(&records)?);
-        let _guard = self.write_lock.read().await;
+    pub(crate) async fn write_records(self: &Arc<Self>, records: Vec<Record>) -> io::Result<()> {
+        let is_published = records.iter().any(Record::is_published);
+        let (writes, _guard) = (
+            self.build_record_writes(records)?,
+            self.write_lock.read().await,
+        );
         self.commit_writes(writes).await?;
-        if !records.is_empty() {
+        if is_published {
             self.outbox_filled.notify_one();
         }
         Ok(())
+    }
+
+    /// Returns the writes of [`Self::write_records`].
+    pub(crate) fn build_record_writes(&self, mut records: Vec<Record>) -> io::Result<Vec<Write>> {
+        let encode = |record: &Record| {
+            record
+                .encode()
+                .map(|(key, value)| (TABLE, key, Some(value)))
+        };
+        let mut writes = records.iter().map(encode).collect::<io::Result<Vec<_>>>()?;
+        records.retain(Record::is_published);
+        writes.extend(self.build_outbox_writes(&records)?);
+        Ok(writes)
     }
 
     /// Delays [`Self::write_records`] until the result is dropped.
@@ -299,7 +320,7 @@ impl PaymentStore {
     /// [`Self::commit_writes`] that blocks on the disk.
     pub(crate) fn commit_blocking(&self, writes: Vec<Write>) -> io::Result<()> {
         let (store, revisions) = match &self.backend {
-            Backend::Disk(store, revisions) => (store, revisions),
+            Backend::Disk(store, revisions, _) => (store, revisions),
             Backend::Memory(tables) => {
                 let mut tables = tables.lock();
                 for (table, key, value) in writes {
@@ -330,6 +351,11 @@ impl PaymentStore {
     /// Stops the node, whose store cannot be read or written.
     pub(crate) fn record_failure(&self, error: &io::Error) {
         self.failure.set(error.to_string()).ok();
+    }
+
+    /// Returns the error of [`Self::record_failure`].
+    pub(crate) fn check_failure(&self) -> io::Result<()> {
+        (self.failure.get()).map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
     }
 
     /// Waits until a write has failed, and returns its error.

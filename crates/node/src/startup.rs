@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use lnquorum_channel::wire::NodeKey;
-use lnquorum_failover::{Host, ProcessState};
+use lnquorum_failover::{Host, ProcessState, StandbyParts};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
@@ -22,6 +22,7 @@ use crate::node_records::NodeRecords;
 use crate::payment_store::PaymentStore;
 use crate::peer::MAX_HANDSHAKE_COUNT;
 use crate::rotation::RotationHandle;
+use crate::standby::NodeStandby;
 
 const LISTEN_BACKLOG: u32 = 8192;
 /// File descriptors for the log, the voters, the ledger and the control socket.
@@ -84,7 +85,26 @@ pub async fn run_node(
     let build_start_error = |error| NodeError::new("the node cannot start", error);
     let host = Host::start(path, &directory, &follower, process).await;
     let mut host = host.map_err(build_start_error)?;
-    let client = host.wait_until_active(&directory, &mut shutdown).await;
+    let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
+    let open_store = || PaymentStore::open(&directory.data_directory).map(Arc::new);
+    let mut followed_store = None;
+    let client = match host.get_standby_parts() {
+        Some(StandbyParts {
+            steps,
+            link,
+            client,
+        }) => {
+            let standby =
+                NodeStandby::start(open_store().map_err(build_read_error)?, steps, link, client);
+            let state = standby.subscribe_state();
+            let finish = async {
+                followed_store = Some(standby.finish().await?);
+                Ok(())
+            };
+            (host.wait_until_active_with(&directory, &mut shutdown, state, finish)).await
+        }
+        None => host.wait_until_active(&directory, &mut shutdown).await,
+    };
     let Some(client) = client.map_err(build_start_error)? else {
         return Ok(());
     };
@@ -92,10 +112,12 @@ pub async fn run_node(
     let token = control::create_token(path)
         .map_err(|error| NodeError::new("cannot write the control token", error))?;
     let control_listener = bind_listener(config.control_listen)?;
-    let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
-    let payment_store =
-        Arc::new(PaymentStore::open(&directory.data_directory).map_err(build_read_error)?);
-    let records = NodeRecords::load(payment_store.clone()).map_err(build_read_error)?;
+    let payment_store = (followed_store.map_or_else(open_store, Ok)).map_err(build_read_error)?;
+    let records = match host.get_link() {
+        Some(_) => NodeRecords::load_linked(payment_store.clone()),
+        None => NodeRecords::load(payment_store.clone()),
+    };
+    let records = records.map_err(build_read_error)?;
     let peer_listener = bind_listener(config.peer_listen)?;
 
     let handle = NodeHandle::start(NodeParts {
@@ -105,6 +127,9 @@ pub async fn run_node(
         records,
         node_key: NodeKey::derive(&directory.identity),
     });
+    if let Some(link) = host.get_link() {
+        handle.serve_standby(link);
+    }
     let node = &handle.node;
     tokio::spawn(control::serve_clients(
         handle.clone(),

@@ -71,9 +71,19 @@ impl Simulation {
         ledger: Arc<dyn LedgerView>,
         process: &CancellationToken,
     ) -> Result<Client, Violation> {
+        let options = self.draw_client_options(identity, log, ledger);
+        self.start_client_with(voters, options, process).await
+    }
+
+    pub fn draw_client_options(
+        &self,
+        identity: &IdentityKey,
+        log: Option<Arc<dyn StepLog>>,
+        ledger: Arc<dyn LedgerView>,
+    ) -> ClientOptions {
         let has_log = log.is_some();
         let rng_seed = self.get_rng().random();
-        let options = ClientOptions {
+        ClientOptions {
             log,
             ledger,
             rng_seed,
@@ -90,7 +100,17 @@ impl Simulation {
                 0
             },
             ..ClientOptions::new(self.get_roster_keys().cluster, identity.clone())
-        };
+        }
+    }
+
+    /// Like [`Self::start_client_for`], with the given `options`.
+    pub async fn start_client_with(
+        self: &Rc<Self>,
+        voters: VoterSet,
+        options: ClientOptions,
+        process: &CancellationToken,
+    ) -> Result<Client, Violation> {
+        let identity = options.identity.clone();
         let client = Client::start(options).await;
         let client = client.map_err(|error| Property::Execution.build_violation(error))?;
         for voter in voters.iter() {

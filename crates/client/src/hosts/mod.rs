@@ -2,3 +2,6 @@
 
 pub(crate) mod link;
 mod memory_link;
+pub(crate) mod message;
+pub(crate) mod step_follower;
+pub(crate) mod step_stream;

@@ -20,10 +20,10 @@ use crate::error::{ClientError, Result};
 use crate::links::io_runtime::IoRuntime;
 use crate::links::link::FaultRecord;
 use crate::links::pacing::RequestPacer;
-use crate::{Client, ClientOptions, ResponseSender, StoreLog, VoterLink};
+use crate::{Client, ClientOptions, ResponseSender, StoreLog, VoterLink, WarmStart};
 
 /// The subdirectory of the node's data directory that holds the log.
-const LOG_DIRECTORY: &str = "client";
+pub(crate) const LOG_DIRECTORY: &str = "client";
 
 const _: () = assert!(MAX_REPORT_BYTES < MAX_FRAME_BYTES);
 
@@ -65,24 +65,28 @@ impl Client {
     }
 
     /// [`Self::open`] after an election, which `elected` has won with its claim. That client shows the
-    /// voters this process's progress while the log is loaded, and is then shut down.
+    /// voters this process's progress while the followed log is handed over, and is then shut down.
     pub async fn open_as_successor(
         directory: &CoordinatorDirectory,
         ledger: Arc<dyn LedgerView>,
-        elected: Option<(Self, Arc<SignedEpoch>)>,
+        elected: Option<(Self, Arc<SignedEpoch>, WarmStart)>,
     ) -> Result<Self> {
-        let (predecessor, accepted_claim) = elected.unzip();
         let mut options = ClientOptions {
             ledger,
-            accepted_claim,
             ..build_options(directory)?
         };
         if let Some(node) = &directory.config.node {
             options.slot_pool_size = node.limits.slot_pool_size;
             options.nonce_pool_size = node.limits.nonce_pool_size;
         }
-        let log_directory = directory.data_directory.join(LOG_DIRECTORY);
-        Self::start_with_log_directory(directory, options, Some(log_directory), predecessor).await
+        let Some((predecessor, claim, warm_start)) = elected else {
+            let log_directory = directory.data_directory.join(LOG_DIRECTORY);
+            return Self::start_with_log_directory(directory, options, Some(log_directory), None)
+                .await;
+        };
+        options.accepted_claim = Some(claim);
+        options.start_warm(warm_start);
+        Self::start_with_log_directory(directory, options, None, Some(predecessor)).await
     }
 
     /// Starts a client that proposes no steps, for a watchtower or a command-line tool.

@@ -23,7 +23,7 @@ impl Client {
             let mut annotations = log.annotations.lock();
             let bytes = update(annotations.get(&slot).map(Vec::as_slice));
             annotations.insert(slot, bytes.clone());
-            log.write_annotation(slot, bytes)
+            log.write_annotation(slot, bytes, &self.shared.step_stream)
         };
         Ok(result.await.map_err(|_| ClientError::from_shutdown())??)
     }

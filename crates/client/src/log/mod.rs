@@ -1,6 +1,7 @@
 //! The node's log, and the stores behind it.
 
 mod annotations;
+mod mirroring;
 pub(crate) mod queue;
 pub(crate) mod step_log;
 pub(crate) mod store_log;

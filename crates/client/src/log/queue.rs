@@ -21,7 +21,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::log::step_log::{LogError, LogWrite, StepLog};
+use crate::hosts::step_stream::StepStream;
+use crate::log::mirroring::find_covering_position;
+use crate::log::step_log::{LogError, LogKey, LogWrite, StepLog};
 use crate::slots::{CheckedOffer, SlotData};
 
 /// How long a certified state waits for its write. Later steps in that time share the write.
@@ -38,8 +40,8 @@ const MAX_STEP_COUNT: usize = 256;
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A value of the log. A new format adds a variant.
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Record {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
     CheckpointV1 {
         certified: Arc<CertifiedState>,
         proof: Option<(Digest, Box<SignatureProof>)>,
@@ -133,26 +135,32 @@ impl LogQueue {
         &self,
         slot: Slot,
         bytes: Vec<u8>,
+        stream: &StepStream,
     ) -> oneshot::Receiver<Result<(), LogError>> {
         let (done, result) = oneshot::channel();
         let record = Record::AnnotationV1 { slot, bytes };
         let write = encode_write(RecordKind::Annotation, slot, Some(&record));
+        stream.send_write(&write);
         self.commands.send(LogCommand::Write(write, done)).ok();
         result
     }
 }
 
-fn encode_write(kind: RecordKind, slot: Slot, record: Option<&Record>) -> LogWrite {
+pub(crate) fn build_key(kind: RecordKind, slot: Slot) -> LogKey {
     let mut key = [kind as u8; 5];
     key[1..].copy_from_slice(&slot.to_be_bytes());
+    key
+}
+
+pub(super) fn encode_write(kind: RecordKind, slot: Slot, record: Option<&Record>) -> LogWrite {
     (
-        key,
+        build_key(kind, slot),
         record.map(|record| borsh::to_vec(record).expect("writing to a vector cannot fail")),
     )
 }
 
 /// Returns the slot's statements, if its certified state still requires them.
-fn find_needed_offer(data: &SlotData) -> Option<CheckedOffer> {
+pub(super) fn find_needed_offer(data: &SlotData) -> Option<CheckedOffer> {
     let channel = data.certified.as_ref()?.state.channel.as_ref();
     let is_needed = channel.is_some_and(Channel::needs_signature_proof);
     data.checked_offer.clone().filter(|_| is_needed)
@@ -187,10 +195,8 @@ impl Client {
 
     async fn load_values(&self, values: Vec<Vec<u8>>) -> Result<()> {
         self.compute(values.len(), move |client| {
-            let records = values.par_iter().map(|value| borsh::from_slice(value));
-            let records: Result<Vec<Record>, _> = records.collect();
-            let records =
-                records.map_err(|error| LogError(format!("a record does not decode: {error}")))?;
+            let records = values.par_iter().map(|value| Record::decode(value));
+            let records = records.collect::<Result<Vec<_>, _>>()?;
             records
                 .into_iter()
                 .for_each(|record| client.load_record(record));
@@ -213,7 +219,13 @@ impl Client {
         let entry = self.shared.slots.get_or_insert_entry(header.slot);
         let is_storing =
             |operation: &Operation| matches!(operation, Operation::StoreRemoteSecret { .. });
-        let checked_offer = find_needed_offer(&entry.data.lock());
+        let (checked_offer, previous_position) = {
+            let data = entry.data.lock();
+            (
+                find_needed_offer(&data),
+                find_covering_position(&data, &header, &note),
+            )
+        };
         let record = Record::StepV3 {
             step: step.clone(),
             note,
@@ -233,6 +245,14 @@ impl Client {
             let previous = previous.map(|(header, note)| Record::NoteV1 { header, note });
             self.append_record(&header, previous.as_ref()).await?;
         }
+        let position = self.stream_missed_step(header.slot, &entry);
+        if checked.is_ok() {
+            (self
+                .shared
+                .step_stream
+                .wait_for_position(previous_position.unwrap_or(position)))
+            .await;
+        }
         Ok((Arc::new(SignedStep { step, signature }), checked?))
     }
 
@@ -244,8 +264,10 @@ impl Client {
     ) -> Result<CoordinatorSignature> {
         let log = self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
         let (done, result) = oneshot::channel();
+        let write = encode_write(RecordKind::Step, header.slot, record);
+        self.stream_step_write(header.slot, &write);
         let command = LogCommand::Append {
-            write: encode_write(RecordKind::Step, header.slot, record),
+            write,
             digest: self.cluster().hash_request(header),
             done,
         };
@@ -325,6 +347,9 @@ impl Client {
             }
             let deferred = self.take_deferred_writes(writes.len(), is_flush);
             has_backlog = deferred.len() >= MAX_DEFERRED_COUNT;
+            for write in &deferred {
+                self.shared.step_stream.send_write(write);
+            }
             writes.extend(deferred);
             if result.is_ok() && !writes.is_empty() {
                 result = log.commit(writes).await;
@@ -394,7 +419,7 @@ impl Client {
         })
     }
 
-    fn load_record(&self, record: Record) {
+    pub(super) fn load_record(&self, record: Record) {
         let slots = &self.shared.slots;
         match record {
             // The log of a standby, which no rotation drains, can have the only copy of a certificate.

@@ -1,6 +1,7 @@
 //! Our per-commitment points: each slot's queue, and the batches that fill the queues ahead.
 
 mod absence;
+mod streaming;
 mod sums;
 mod terms;
 mod warming;
@@ -265,6 +266,7 @@ impl Client {
                 let mut data = entry.data.lock();
                 let proposal = proposal.filter(|_| Arc::ptr_eq(cluster, self.cluster()));
                 data.points.finish_request(id.number, proposal, absent);
+                self.stream_ready_points(id.slot, &data, Some(id.number));
                 drop(data);
                 entry.points_changed.notify_waiters();
             }

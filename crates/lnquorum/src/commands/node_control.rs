@@ -43,7 +43,7 @@ impl NodeDirectory {
         Ok(client)
     }
 
-    /// Returns the source of the history and the fees. Only this host has them, and its node may be
+    /// Returns the source of the history and the fees. Only this host may have them, and its node may be
     /// fenced, or stopped because a start would fence its successor.
     pub async fn find_records(&self) -> anyhow::Result<RecordSource> {
         let error = match self.connect_socket().await {
@@ -51,7 +51,11 @@ impl NodeDirectory {
             Err(error) => error,
         };
         let data_directory = self.resolve_path().join(DATA_DIRECTORY);
-        if !error.is::<ControlError>() || PaymentStore::open_existing(&data_directory)?.is_none() {
+        // A running standby holds the store, and the active host has its records.
+        if !error.is::<ControlError>()
+            || PaymentStore::is_open(&data_directory)
+            || PaymentStore::open_existing(&data_directory)?.is_none()
+        {
             return Err(error);
         }
         eprintln!("The node is not running, so these are its records as of its stop.");

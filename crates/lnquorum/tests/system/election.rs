@@ -26,7 +26,7 @@ pub const FIRST: Process = Process::Node;
 pub const SECOND: Process = Standby::PROCESS;
 
 /// Configures both hosts. Only `automatic_host` takes over unasked.
-fn create_standby(
+pub fn create_standby(
     cluster: &mut LocalCluster,
     automatic_host: Option<Process>,
     mut edit: impl FnMut(Process, &mut CoordinatorConfig),
@@ -49,7 +49,7 @@ pub fn read_config(cluster: &LocalCluster, host: Process) -> CoordinatorConfig {
 }
 
 /// Returns the standard output of `lnquorum ARGUMENTS` on `host`, or its error message.
-async fn run_on_host(
+pub async fn run_on_host(
     cluster: &LocalCluster,
     host: Process,
     arguments: &str,
@@ -88,8 +88,8 @@ pub async fn wait_for_roles(cluster: &LocalCluster, active: Process) {
         let (status, value) = if host == active { (200, 1) } else { (503, 0) };
         wait_until(&format!("status {status} from {host:?}"), async || {
             let metrics = fetch_page(address, "/metrics")?;
-            (metrics.contains(&format!("lnquorum_failover_active {value}"))
-                && metrics.contains("lnquorum_failover_standby_ready 1")
+            (metrics.contains(&format!("\nlnquorum_failover_active {value}"))
+                && metrics.contains("\nlnquorum_failover_standby_ready 1")
                 && fetch_page(address, "/active")?.starts_with(&format!("HTTP/1.1 {status}")))
             .then_some(())
         })
@@ -110,7 +110,7 @@ pub async fn connect_to_host(fixture: &mut Fixture, host: Process) {
 }
 
 /// As [`connect_to_host`], and moves the peers too.
-async fn move_to_host(fixture: &mut Fixture, host: Process) {
+pub async fn move_to_host(fixture: &mut Fixture, host: Process) {
     connect_to_host(fixture, host).await;
     let node = read_config(&fixture.cluster, host).node.unwrap();
     fixture.proxy.set_node_address(node.peer_listen);
@@ -147,7 +147,7 @@ async fn standby_replaces_a_paused_node_which_becomes_the_standby() {
             .unwrap();
         let metrics = fetch_page(address, "/metrics")?;
         metrics
-            .contains("lnquorum_failover_standby_ready 1")
+            .contains("\nlnquorum_failover_standby_ready 1")
             .then_some(())
     })
     .await;

@@ -19,4 +19,5 @@ mod rotation;
 mod scripted;
 mod setup;
 mod stored_formats;
+mod takeovers;
 mod voter_process;

@@ -30,6 +30,18 @@ struct Checkpoint {
     live_htlcs: Vec<HtlcKey>,
 }
 
+impl ChannelAccount {
+    /// Tells whether `entry` is that of an HTLC whose settlement the entries already add up to.
+    pub fn has_finished(&self, entry: &Entry) -> bool {
+        (self.checkpoint.as_ref().zip(entry.get_htlc_key()))
+            .is_some_and(|(checkpoint, key)| checkpoint.is_finished(key))
+    }
+
+    pub fn get_sequence(&self) -> Option<u64> {
+        Some(self.checkpoint.as_ref()?.sequence)
+    }
+}
+
 impl Checkpoint {
     fn new(sequence: u64, channel: &Channel) -> Self {
         let htlcs = channel.htlcs.iter();

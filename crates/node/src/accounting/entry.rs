@@ -92,7 +92,7 @@ pub(crate) enum Origin {
 }
 
 /// Identifies an HTLC within its channel.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HtlcKey {
     pub is_offered: bool,
     pub id: u64,

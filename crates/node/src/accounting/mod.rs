@@ -7,6 +7,8 @@
 mod blocks;
 mod channel_account;
 mod entry;
+pub(crate) mod journal;
+pub(crate) mod merge;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,13 +21,14 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::{Slot, SlotState};
 use lnquorum_storage::Table;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 pub(crate) use self::blocks::{is_known_funded, scan_blocks};
 use self::channel_account::ChannelAccount;
 pub use self::entry::{AccountKind, EntryKind};
 pub(crate) use self::entry::{Entry, Origin, build_htlc_key};
 use self::entry::{EntryKey, EntryValue};
+use self::journal::Journal;
 use crate::control::{HistoryEntry, HistoryPage, HistoryRequest};
 use crate::payment_store::{PaymentStore, Write};
 
@@ -44,6 +47,17 @@ const FIRST_TIP_TABLE: Table = Table(17);
 /// The slots of the channels that were funded before the history began.
 const INHERITED_TABLE: Table = Table(18);
 
+/// All of these, which a standby copies.
+pub(crate) const HISTORY_TABLES: [Table; 7] = [
+    ENTRY_TABLE,
+    CHANNEL_TABLE,
+    OUTPUT_TABLE,
+    HEIGHT_TABLE,
+    ACCOUNT_TABLE,
+    FIRST_TIP_TABLE,
+    INHERITED_TABLE,
+];
+
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 const PAGE_ENTRY_COUNT: usize = 4096;
 
@@ -61,6 +75,14 @@ pub struct Accounting {
     /// Keeps the commits in order.
     commit_lock: tokio::sync::Mutex<()>,
     wakeup: Notify,
+    /// `None` on a lone host.
+    journal: watch::Sender<Option<Journal>>,
+    /// The journal's number of the batch before this process's first.
+    first_number: u64,
+    /// The standby has the journal's batches up to this number.
+    shared_number: AtomicU64,
+    /// How many of this process's batches an attached standby has. It is `u64::MAX` without one.
+    standby_batch_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -83,7 +105,54 @@ impl Accounting {
             durable_batch_count: AtomicU64::new(0),
             commit_lock: tokio::sync::Mutex::default(),
             wakeup: Notify::new(),
+            journal: watch::Sender::new(None),
+            first_number: 0,
+            shared_number: AtomicU64::new(0),
+            standby_batch_count: AtomicU64::new(u64::MAX),
         })
+    }
+
+    /// [`Self::load`] for the active node, which keeps a journal if it `is_linked` to another host.
+    pub(crate) fn load_for_node(store: Arc<PaymentStore>, is_linked: bool) -> io::Result<Self> {
+        let journal = match is_linked {
+            true => Some(Journal::open(&store)?),
+            false => Journal::remove(&store).map(|()| None)?,
+        };
+        Ok(Self {
+            first_number: journal.map_or(0, |journal| journal.last.number),
+            journal: watch::Sender::new(journal),
+            ..Self::load(store)?
+        })
+    }
+
+    /// Returns the journal between two commits. It keeps its batches until [`Self::release_journal`].
+    pub(crate) async fn retain_journal(&self) -> io::Result<Journal> {
+        let _guard = self.commit_lock.lock().await;
+        self.release_journal(0);
+        (*self.journal.borrow()).ok_or_else(|| io::Error::other("a lone host has no journal"))
+    }
+
+    /// Lets the journal drop the batches up to `number`, which the standby has.
+    pub(crate) fn release_journal(&self, number: u64) {
+        self.shared_number.store(number, Ordering::Relaxed);
+    }
+
+    /// Sets the last batch of an attached standby. Until it has a batch, the notes keep that batch's entries.
+    pub(crate) fn set_standby_batch(&self, number: Option<u64>) {
+        let batch_count =
+            number.map_or(u64::MAX, |number| number.saturating_sub(self.first_number));
+        self.standby_batch_count
+            .store(batch_count, Ordering::SeqCst);
+    }
+
+    pub(crate) fn get_last_batch_number(&self) -> u64 {
+        self.journal
+            .borrow()
+            .map_or(0, |journal| journal.last.number)
+    }
+
+    pub(crate) fn subscribe_journal(&self) -> watch::Receiver<Option<Journal>> {
+        self.journal.subscribe()
     }
 
     /// If the history begins with this process, notes which of `states` have a channel of another host.
@@ -112,8 +181,10 @@ impl Accounting {
         queue.batch_index
     }
 
+    /// Tells whether this host and an attached standby have committed the batch.
     pub(crate) fn is_durable(&self, batch_index: u64) -> bool {
-        batch_index < self.durable_batch_count.load(Ordering::Acquire)
+        batch_index < self.durable_batch_count.load(Ordering::SeqCst)
+            && batch_index < self.standby_batch_count.load(Ordering::SeqCst)
     }
 
     /// Commits each batch [`COMMIT_DELAY`] after its first write. It returns after an error, for
@@ -129,6 +200,10 @@ impl Accounting {
     /// Must not be cancelled, or a later batch could be committed first.
     pub(crate) async fn commit_queue(self: Arc<Self>) -> io::Result<()> {
         let _guard = self.commit_lock.lock().await;
+        self.commit_locked_queue().await
+    }
+
+    async fn commit_locked_queue(&self) -> io::Result<()> {
         let (writes, batch_count) = {
             let mut queue = self.queue.lock();
             if queue.writes.is_empty() {
@@ -137,9 +212,22 @@ impl Accounting {
             queue.batch_index += 1;
             (mem::take(&mut queue.writes), queue.batch_index)
         };
-        self.store.commit_writes(writes).await?;
+        let (journal, shared_number) = (
+            *self.journal.borrow(),
+            self.shared_number.load(Ordering::Relaxed),
+        );
+        match journal {
+            Some(journal) => {
+                let commit =
+                    move |store: &PaymentStore| journal.commit_batch(store, writes, shared_number);
+                let result = self.store.run_blocking(commit).await;
+                let journal = result.inspect_err(|error| self.store.record_failure(error))?;
+                self.journal.send_replace(Some(journal));
+            }
+            None => self.store.commit_writes(writes).await?,
+        }
         self.durable_batch_count
-            .store(batch_count, Ordering::Release);
+            .store(batch_count, Ordering::SeqCst);
         Ok(())
     }
 
@@ -180,6 +268,11 @@ impl Accounting {
         }
         Ok(page)
     }
+}
+
+/// Tells whether a node has run on `store`, or it is a standby's copy. It blocks on the disk.
+pub(crate) fn has_history(store: &PaymentStore) -> io::Result<bool> {
+    Ok(!store.read_range(ENTRY_TABLE, &[], 1)?.is_empty() || Journal::read(store)?.is_some())
 }
 
 fn encode_entry(entry: &Entry) -> Write {

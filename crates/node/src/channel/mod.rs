@@ -362,7 +362,7 @@ impl ChannelTask {
         self.handle.shared.lock().state = state.clone();
         self.node.onchain.update_state(state.clone());
         // An earlier process may have made the step, and this one may lack its note.
-        self.update_settlements();
+        self.update_settlements(&[]);
         let previous = std::mem::replace(&mut self.state, state);
         self.reconcile_queues();
         self.queue_settlements(get_channel(&previous));

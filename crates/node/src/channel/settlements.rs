@@ -1,11 +1,12 @@
 //! Passes each fulfilled HTLC to the history exactly once, without a sync of its own.
 //!
-//! A fulfilled HTLC leaves the state in a later step than the one that fulfills it. Its entry is in
-//! the note of that later step, which is durable before the step is sent, and stays in the notes
-//! until the history has committed it.
+//! A fulfilled HTLC leaves the state in a later step than the one that fulfills it. Its entry is in the
+//! notes from the fulfilling step on, which a standby has before the later one is sent. It stays in the
+//! notes until the history of this host and of an attached standby has committed it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Backing, Channel, LiveHtlc, Slot};
+use lnquorum_channel::Side;
+use lnquorum_protocol::{Backing, Channel, LiveHtlc, Operation, Slot, Update};
 
 use super::{ChannelTask, get_channel};
 use crate::accounting::{AccountKind, Entry, EntryKind, Origin, build_htlc_key, is_known_funded};
@@ -59,16 +60,54 @@ impl Settlement {
     }
 }
 
+impl From<Settlement> for Entry {
+    fn from(settlement: Settlement) -> Self {
+        settlement.entry
+    }
+}
+
+/// Lists the offerer and the id of each HTLC that `operations` fulfill.
+fn list_fulfilled_htlcs(operations: &[Operation]) -> Vec<(Side, u64)> {
+    fn find_id<F>(update: &Update<F>) -> Option<u64> {
+        match update {
+            Update::Fulfill { htlc_id, .. } => Some(*htlc_id),
+            _ => None,
+        }
+    }
+    let mut htlcs = Vec::new();
+    for operation in operations {
+        match operation {
+            Operation::SignRemote { updates, .. } => htlcs.extend(
+                updates
+                    .iter()
+                    .filter_map(find_id)
+                    .map(|id| (Side::Remote, id)),
+            ),
+            Operation::HoldLocal { updates, .. } => htlcs.extend(
+                updates
+                    .iter()
+                    .filter_map(find_id)
+                    .map(|id| (Side::Local, id)),
+            ),
+            _ => {}
+        }
+    }
+    htlcs
+}
+
 impl ChannelTask {
-    /// Brings the settlements of the next step's note up to date.
-    pub(super) fn update_settlements(&mut self) {
+    /// Brings the settlements of the next step's note up to date, for a step with `operations`.
+    pub(super) fn update_settlements(&mut self, operations: &[Operation]) {
         let (accounting, settlements) = (&self.node.accounting, &mut self.note.settlements);
         settlements.retain(|settlement| {
             !(settlement.batch_index).is_some_and(|index| accounting.is_durable(index))
         });
+        let fulfilled = list_fulfilled_htlcs(operations);
+        let is_fulfilling =
+            |live: &LiveHtlc| fulfilled.contains(&(live.htlc.offerer, live.htlc.id));
         let htlcs = get_channel(&self.state).htlcs.iter();
-        for live in htlcs.filter(|live| live.removal.is_some()) {
-            if !live.is_fulfilled() {
+        for live in htlcs.filter(|live| live.removal.is_some() || is_fulfilling(live)) {
+            if !live.is_fulfilled() && !is_fulfilling(live) {
                 settlements.retain(|settlement| !settlement.is_for(live));
             } else if !settlements.iter().any(|settlement| settlement.is_for(live)) {
                 let time_s = self.node.client.get_time_s();

@@ -206,7 +206,7 @@ impl ChannelTask {
         operations: Vec<Operation>,
         peer_nonce: Option<PublicNonce>,
     ) -> Result<CertifiedStep, ClientError> {
-        self.update_settlements();
+        self.update_settlements(&operations);
         let request = StepRequest {
             slot: self.handle.slot,
             operations,

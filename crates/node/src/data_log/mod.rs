@@ -50,6 +50,7 @@ pub(crate) struct DataLogKeeper {
     standby_index: Mutex<Option<u64>>,
     queue: Mutex<Vec<QueuedRecord>>,
     wakeup: Notify,
+    standby_progress: Notify,
 }
 
 struct QueuedRecord {
@@ -61,17 +62,24 @@ struct QueuedRecord {
 
 impl DataLogKeeper {
     /// Loads the position of `store`. The records of formats 1 to 5 are queued for the log.
-    pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
+    pub fn load(store: Arc<PaymentStore>, is_linked: bool) -> io::Result<Self> {
         let position = outbox::join_log(&store)?;
         Ok(Self {
             applied: Mutex::new(position),
             unpublished_invoices: Mutex::new(outbox::list_unpublished_invoices(&store)?),
             stored: watch::Sender::new(position),
-            standby_index: Mutex::default(),
+            standby_index: Mutex::new(is_linked.then_some(0)),
             queue: Mutex::default(),
             wakeup: Notify::new(),
+            standby_progress: Notify::new(),
             store,
         })
+    }
+
+    /// Notes that the standby has synced the entries below `index`.
+    pub fn set_standby_index(&self, index: u64) {
+        *self.standby_index.lock() = Some(index);
+        self.standby_progress.notify_one();
     }
 
     /// Returns the index below which every host has synced the entries of `log`, and they need not stay.
@@ -102,6 +110,30 @@ impl DataLogKeeper {
 pub(crate) fn get_log(client: &Client, cipher: &DataCipher) -> Arc<DataLog> {
     let log = (client.get_state(PAYMENT_SLOT)).and_then(|state| state.payments.data_log.clone());
     log.unwrap_or_else(|| Arc::new(DataLog::new(cipher.get_key_id())))
+}
+
+/// Waits until the log has this node's key and the store has all that this process has found in it.
+pub(crate) async fn wait_until_stored(node: &Node) -> Arc<DataLog> {
+    let cipher = node.client.derive_data_cipher();
+    loop {
+        let sequence = node
+            .client
+            .get_state(PAYMENT_SLOT)
+            .map_or(0, |state| state.sequence);
+        let log = get_log(&node.client, &cipher);
+        if log.get_key_id() == cipher.get_key_id() {
+            let mut stored = node.data_log.stored.subscribe();
+            drop(
+                stored
+                    .wait_for(|stored| stored.next_index >= log.get_next_index())
+                    .await,
+            );
+            return get_log(&node.client, &cipher);
+        }
+        node.client
+            .wait_for_state_after(PAYMENT_SLOT, sequence)
+            .await;
+    }
 }
 
 /// Requires room in the log for a new payment, invoice or setting.

@@ -75,6 +75,7 @@ async fn write_next_batch(node: &Arc<Node>) -> io::Result<()> {
             biased;
             () = keeper.wakeup.notified() => return Ok(()),
             () = keeper.store.wait_for_outbox() => {}
+            () = keeper.standby_progress.notified(), if trimmed_bytes > 0 => {}
             _ = client.wait_for_state_after(PAYMENT_SLOT, sequence) => update_memory(node),
         }
     } else if let Err(error) = prepare_slot(node).await {

@@ -34,6 +34,15 @@ pub enum DirectedRun {
     /// The same for the record of a paid part. The operator
     /// repeats the payment after its charge has lapsed.
     RotationAfterHiddenPaymentRecord,
+    /// A linked standby takes over repeatedly under load.
+    LinkedTakeovers {
+        /// The number of takeovers.
+        takeover_count: u32,
+        /// Whether some follow a long partition of the link. Otherwise some lose the active disk.
+        may_detach: bool,
+    },
+    /// The data log fills up while the standby is down.
+    FullDataLog,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -100,6 +109,11 @@ impl System {
                 self.wait_until_settled().await?;
                 self.close_all_channels().await
             }
+            DirectedRun::LinkedTakeovers {
+                takeover_count,
+                may_detach,
+            } => self.take_over_repeatedly(takeover_count, may_detach).await,
+            DirectedRun::FullDataLog => self.fill_data_log().await,
             DirectedRun::EarlyCensorship => self.censor_early_claim().await,
             DirectedRun::HtlcAfterBlock => {
                 self.simulation.ledger.mine(1);
@@ -138,7 +152,7 @@ impl System {
         self.send_forward_between([channels[0], channels[1]], amount_sat * 1000, resolution)
     }
 
-    async fn wait_for_outcome(&self, payment_id: u64) -> Result<(), Violation> {
+    pub(super) async fn wait_for_outcome(&self, payment_id: u64) -> Result<(), Violation> {
         self.wait_until(async || {
             let change = self.get_change(payment_id, Side::Local);
             matches!(change, None | Some(HtlcChange::Added))
@@ -147,7 +161,7 @@ impl System {
         .await
     }
 
-    async fn wait_for_change(
+    pub(super) async fn wait_for_change(
         &self,
         payment_id: u64,
         offerer: Side,
@@ -161,7 +175,7 @@ impl System {
         .await
     }
 
-    async fn require_fulfillment(&self, payment_id: u64) -> Result<(), Violation> {
+    pub(super) async fn require_fulfillment(&self, payment_id: u64) -> Result<(), Violation> {
         self.wait_for_change(payment_id, Side::Local, HtlcChange::Fulfilled)
             .await
     }

@@ -16,6 +16,7 @@ mod opening;
 mod peers;
 mod recovery;
 mod rotation;
+mod standby;
 mod traffic;
 mod workload;
 

@@ -1,5 +1,7 @@
 //! The node's two hosts, the watchtower, and the peers' connections to them.
 
+mod linked;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -21,6 +23,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+pub(super) use self::linked::Standby;
 use super::peers::PEER_COUNT;
 use crate::Violation;
 use crate::process::Process;

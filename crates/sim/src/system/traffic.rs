@@ -92,7 +92,7 @@ impl System {
         observed.htlcs.get(&(payment_id, offerer)).copied()
     }
 
-    async fn find_unsettled_payment(&self) -> Option<String> {
+    pub async fn find_unsettled_payment(&self) -> Option<String> {
         if let Some(unmet_condition) = self.find_unusable_channel().await {
             return Some(unmet_condition);
         }

@@ -400,6 +400,11 @@ impl Fixture {
         .await;
     }
 
+    /// Returns and forgets the peers' events so far.
+    pub fn take_events(&self) -> Vec<(ChannelId, ChannelEvent)> {
+        std::mem::take(&mut self.events.lock().unwrap())
+    }
+
     pub async fn wait_for_event<T>(
         &self,
         description: &str,
@@ -583,11 +588,10 @@ impl Fixture {
 impl Drop for Fixture {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!(
-                "{}",
-                std::fs::read_to_string(self.cluster.get_log_path(Process::Node))
-                    .unwrap_or_default()
-            );
+            for process in [Process::Node, lnquorum_testkit::cluster::Standby::PROCESS] {
+                let log = std::fs::read_to_string(self.cluster.get_log_path(process));
+                eprintln!("{process:?}:\n{}", log.unwrap_or_default());
+            }
         }
     }
 }

@@ -112,6 +112,22 @@ pub fn build_data_log_entry_seeds() -> Vec<Vec<u8>> {
     ]
 }
 
+pub fn decode_host_message(bytes: &[u8]) -> Option<()> {
+    let step_message = lnquorum_client::reencode_step_message(bytes);
+    step_message
+        .or(lnquorum_node::reencode_standby_message(bytes))
+        .map(drop)
+}
+
+pub fn build_host_message_seeds() -> Vec<Vec<u8>> {
+    // The write of a step's record, an empty update of the store, and a standby's greeting.
+    vec![
+        vec![0, 1, 0, 0, 0, 1, 1, 1, 0, 0, 0, 7],
+        vec![0; 34],
+        vec![0; 13],
+    ]
+}
+
 fn load_payments(store: PaymentStore) -> Option<()> {
     NodeRecords::load(Arc::new(store)).ok().map(drop)
 }

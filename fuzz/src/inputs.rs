@@ -59,7 +59,7 @@ const BLOCK: u8 = 14;
 /// A loader, which returns `None` for input that is refused, and the builder of its seeds.
 type StoredFormat = (fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
 
-const STORED_FORMATS: [StoredFormat; 13] = [
+const STORED_FORMATS: [StoredFormat; 14] = [
     (
         coordinator_files::load_step_log,
         coordinator_files::build_step_log_seeds,
@@ -99,6 +99,10 @@ const STORED_FORMATS: [StoredFormat; 13] = [
     (
         coordinator_files::decode_data_log_entry,
         coordinator_files::build_data_log_entry_seeds,
+    ),
+    (
+        coordinator_files::decode_host_message,
+        coordinator_files::build_host_message_seeds,
     ),
 ];
 

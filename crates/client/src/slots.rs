@@ -49,6 +49,8 @@ pub(crate) struct SlotData {
     pub oversized_steps: Vec<(VoterIndex, Arc<SignedStep>)>,
     /// The last logged step's header and note.
     pub note: Option<(StepHeader, Vec<u8>)>,
+    /// An outdated note that one of the client's own steps has replaced, until the caller logs another.
+    pub dropped_note: Option<Vec<u8>>,
     /// The statements that came with our last signature on newly offered HTLCs.
     pub checked_offer: Option<CheckedOffer>,
     pub points: PointQueue,

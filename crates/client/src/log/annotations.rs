@@ -28,19 +28,26 @@ impl Client {
         Ok(result.await.map_err(|_| ClientError::from_shutdown())??)
     }
 
-    /// Returns the note of the last logged step of `slot`, which need not be certified.
+    /// Returns the note of the last logged step of `slot`, which need not be certified. If the client's
+    /// own step has emptied an outdated one, it returns that.
     pub fn get_logged_note(&self, slot: Slot) -> Option<Vec<u8>> {
         let entry = self.shared.slots.find_entry(slot)?;
-        let (_, note) = entry.data.lock().note.clone()?;
-        Some(note)
+        let data = entry.data.lock();
+        Some(
+            data.dropped_note
+                .as_ref()
+                .or(data.note.as_ref().map(|(_, note)| note))?
+                .clone(),
+        )
     }
 
     /// Tells whether `slot` has a certified step that is later than that of [`Self::get_logged_note`].
     pub fn has_outdated_note(&self, slot: Slot) -> bool {
         self.shared.slots.find_entry(slot).is_some_and(|entry| {
             let data = entry.data.lock();
-            (data.note.as_ref())
-                .is_some_and(|(header, _)| header.sequence + 1 < data.get_step_count())
+            data.dropped_note.is_some()
+                || (data.note.as_ref())
+                    .is_some_and(|(header, _)| header.sequence + 1 < data.get_step_count())
         })
     }
 }

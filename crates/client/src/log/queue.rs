@@ -452,7 +452,13 @@ impl Client {
             } => {
                 let entry = slots.get_or_insert_entry(step.header.slot);
                 let mut data = entry.data.lock();
-                data.note = Some((step.header, note));
+                let is_empty = note.is_empty();
+                let previous = data
+                    .note
+                    .replace((step.header, note))
+                    .map(|(_, bytes)| bytes);
+                let previous = previous.filter(|bytes| !bytes.is_empty());
+                data.dropped_note = previous.or(data.dropped_note.take()).filter(|_| is_empty);
                 if step.header.sequence >= data.get_step_count() {
                     data.pending_steps.push(step);
                     data.checked_offer = checked_offer.or(data.checked_offer.take());

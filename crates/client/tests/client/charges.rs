@@ -110,6 +110,40 @@ async fn returning_voter_receives_the_missed_steps_and_not_the_payment_records()
 }
 
 #[tokio::test(start_paused = true)]
+async fn returning_voter_receives_the_missed_steps_and_not_the_data_log() {
+    let (cluster, _, TestChannel { client, .. }) = start_with_channel(2).await;
+    let append_entries = async |entry_count, entry_bytes| {
+        for _ in 0..entry_count {
+            let update = lnquorum_protocol::DataLogUpdate {
+                key_id: [1; 32],
+                first_index: 0,
+                appended: vec![vec![0; entry_bytes]],
+            };
+            let request = StepRequest {
+                slot: PAYMENT_SLOT,
+                operations: vec![Operation::UpdateDataLog(update)],
+                note: Vec::new(),
+                peer_nonce: None,
+            };
+            client.submit(request).await.unwrap();
+        }
+    };
+    append_entries(8, 256 << 10).await;
+    append_entries(1, 100).await;
+    sleep(Duration::from_secs(2)).await;
+    drop(client.connect_voter(4));
+    let byte_counts = [0, 4].map(|voter| count_received_bytes(&cluster, voter));
+    append_entries(10, 100).await;
+    cluster.connect_node(&client, 4);
+    wait_for_table(&cluster, &client, 4).await;
+    let byte_counts = byte_counts.map(|byte_count| byte_count.load(Ordering::Relaxed));
+    assert!(
+        byte_counts.iter().all(|&byte_count| byte_count < 64 << 10),
+        "{byte_counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn returning_voter_receives_the_missed_steps_and_not_the_table() {
     let (cluster, _, client) = start_with_large_table().await;
     drop(client.connect_voter(4));

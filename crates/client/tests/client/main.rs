@@ -28,3 +28,4 @@ mod standby;
 mod statements;
 mod updates;
 mod vote_lock;
+mod warm_start;

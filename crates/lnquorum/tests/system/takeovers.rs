@@ -228,10 +228,12 @@ impl Load {
         self.wait_until_settled(fixture).await;
         for request in &self.payments {
             let pay = async || {
-                fixture
+                let result = fixture
                     .control
                     .call::<PaymentReceipt>(Request::Pay(request.clone()))
-                    .await
+                    .await;
+                result
+                    .inspect_err(|error| println!("{} msat: {error}", request.amount_msat))
                     .ok()
             };
             wait_until("a payment's receipt", pay).await;

@@ -181,6 +181,7 @@ fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
         failing_funding_count: funding_errors.len(),
         funding_error: funding_errors.into_iter().next(),
         lacks_fee_policy: node.accounting.has_inherited_channels() && node.fee_policies.is_empty(),
+        is_data_log_full: crate::data_log::check_capacity(node).is_err(),
         wallet_address: address.to_string(),
         wallet_balance_sat: node.onchain.get_wallet().get_balance_sat(Account::Wallet),
         height: node.follower.get_height(),

@@ -209,6 +209,9 @@ pub struct NodeInfo {
     /// Whether this host has taken over channels, and has no fee policy.
     #[serde(default)]
     pub lacks_fee_policy: bool,
+    /// Whether the data log has no room for a new payment, invoice or setting.
+    #[serde(default)]
+    pub is_data_log_full: bool,
     /// The lowest expiry of a pending HTLC.
     pub nearest_htlc_expiry: Option<u32>,
     /// Why a new HTLC would be refused now, whatever its route.

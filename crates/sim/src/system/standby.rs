@@ -11,7 +11,7 @@ use lnquorum_client::HostLink;
 use lnquorum_node::NodeHandle;
 use lnquorum_node::control::{
     AccountKind, ControlError, EntryKind, FeePolicy, FeeSchedule, HistoryPage, HistoryRequest,
-    Invoice, PayRequest, PaymentReceipt, Request,
+    Invoice, NodeInfo, PayRequest, PaymentReceipt, Request,
 };
 use lnquorum_testkit::peers::{
     ChannelAction, Forward, HtlcChange, Instruction, Payment, Resolution,
@@ -167,6 +167,10 @@ impl System {
         let stored_count = results.iter().filter(|result| result.is_ok()).count();
         require((950..1_100).contains(&stored_count), || {
             format!("the log took {stored_count} records of 2 KB")
+        })?;
+        let info = self.nodes.call::<NodeInfo>(0, Request::GetInfo).await;
+        require(info.is_ok_and(|info| info.is_data_log_full), || {
+            "the node reports no full data log".into()
         })?;
         let payment = Request::Pay(self.build_payment(&load));
         for result in [

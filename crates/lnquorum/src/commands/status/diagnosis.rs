@@ -216,7 +216,7 @@ impl StatusReport {
         })
     }
 
-    fn check_channels(&self) -> [Option<Problem>; 3] {
+    fn check_channels(&self) -> [Option<Problem>; 4] {
         let channels = self.node_channels.clone().unwrap_or_default();
         let (ready_count, failing_count) = (channels.ready_count, channels.failing_funding_count);
         [
@@ -234,6 +234,12 @@ impl StatusReport {
                     error.replace(char::is_control, " ")
                 ),
                 remedy: "remove the cause, or cancel them with `channel close --force`",
+                verdicts: [Yes; 3],
+            }),
+            channels.is_data_log_full.then(|| Problem {
+                code: "full_data_log",
+                reason: "the standby lacks too many records, so payments, invoices and settings are refused".into(),
+                remedy: "start the standby, or remove the table [failover] and restart",
                 verdicts: [Yes; 3],
             }),
             channels.lacks_fee_policy.then(|| Problem {

@@ -49,6 +49,7 @@ pub struct NodeChannels {
     pub failing_funding_count: usize,
     pub funding_error: Option<String>,
     pub lacks_fee_policy: bool,
+    pub is_data_log_full: bool,
 }
 
 /// The error of a query that got neither an answer nor a refusal.
@@ -126,6 +127,7 @@ pub async fn query_node(
                 failing_funding_count: info.failing_funding_count,
                 funding_error: info.funding_error,
                 lacks_fee_policy: info.lacks_fee_policy,
+                is_data_log_full: info.is_data_log_full,
             },
         })
     };

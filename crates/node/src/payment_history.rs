@@ -91,15 +91,20 @@ impl PaymentHistory {
         }
     }
 
+    /// Takes the status of `part` if it says more than the known one, and returns whether it does.
+    pub fn apply_part(&self, part: &Part) -> bool {
+        let mut parts = self.parts.lock();
+        let is_new = (parts.get(&part.get_key())).is_none_or(|known| part.supersedes(known));
+        parts.extend(is_new.then_some((part.get_key(), *part)));
+        is_new
+    }
+
     /// Adds what a record of the store or the data log says, unless the history knows more.
     pub fn apply_record(&self, record: &Record) {
         let mut coverage = self.coverage.lock();
         match record {
             Record::Part(part) => {
-                let mut parts = self.parts.lock();
-                if (parts.get(&part.get_key())).is_none_or(|known| part.supersedes(known)) {
-                    parts.insert(part.get_key(), *part);
-                }
+                self.apply_part(part);
             }
             Record::Coverage(stored) => {
                 let mut filter_sequence = self.filter_sequence.lock();

@@ -232,9 +232,17 @@ impl Load {
                     .control
                     .call::<PaymentReceipt>(Request::Pay(request.clone()))
                     .await;
-                result
-                    .inspect_err(|error| println!("{} msat: {error}", request.amount_msat))
-                    .ok()
+                match result {
+                    Ok(_) => Some(()),
+                    // A stall can detach the standby, which then lacks the note with the preimage.
+                    Err(error) => {
+                        println!("the payment of {} msat: {error}", request.amount_msat);
+                        error
+                            .to_string()
+                            .contains("is not on this node's disk")
+                            .then_some(())
+                    }
+                }
             };
             wait_until("a payment's receipt", pay).await;
         }

@@ -437,6 +437,8 @@ impl ChannelTask {
             .find(|fulfillment| fulfillment.ticket == ticket)
         {
             Outcome::Fulfilled(fulfillment.preimage)
+        } else if let Some(&preimage) = self.note.payment_preimages.get(&ticket) {
+            Outcome::Fulfilled(preimage)
         } else if channel.tickets.released.contains(&ticket)
             || matches!(backing, Backing::Forward(_))
         {

@@ -13,6 +13,8 @@ use super::settlements::Settlement;
 const FORMAT_VERSION: u8 = 1;
 /// Version 1, followed by the settlements.
 const SETTLEMENTS_FORMAT_VERSION: u8 = 2;
+/// Version 2, followed by the preimages.
+const PREIMAGES_FORMAT_VERSION: u8 = 3;
 
 /// The parts of peer messages that voters do not keep. Losing it fails forwards, never a channel.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +31,9 @@ pub(crate) struct Note {
     /// The fulfilled HTLCs that the history may not have committed.
     #[borsh(skip)]
     pub settlements: Vec<Settlement>,
+    /// The preimages of our payments' parts that the voters' records may lack. A state drops them with the HTLC.
+    #[borsh(skip)]
+    pub payment_preimages: BTreeMap<Ticket, [u8; 32]>,
 }
 
 /// What the routing packet of an incoming HTLC asks for.
@@ -52,9 +57,11 @@ pub(crate) enum Instruction {
 impl Note {
     pub fn encode(&self) -> Vec<u8> {
         // Writing to a vector cannot fail.
-        match self.settlements.is_empty() {
-            true => borsh::to_vec(&(FORMAT_VERSION, self)),
-            false => borsh::to_vec(&(SETTLEMENTS_FORMAT_VERSION, self, &self.settlements)),
+        let (settlements, preimages) = (&self.settlements, &self.payment_preimages);
+        match (settlements.is_empty(), preimages.is_empty()) {
+            (true, true) => borsh::to_vec(&(FORMAT_VERSION, self)),
+            (false, true) => borsh::to_vec(&(SETTLEMENTS_FORMAT_VERSION, self, settlements)),
+            (_, false) => borsh::to_vec(&(PREIMAGES_FORMAT_VERSION, self, settlements, preimages)),
         }
         .unwrap_or_default()
     }
@@ -67,6 +74,14 @@ impl Note {
                 let (note, settlements) = borsh::from_slice(content).ok()?;
                 Some(Self {
                     settlements,
+                    ..note
+                })
+            }
+            (&PREIMAGES_FORMAT_VERSION, content) => {
+                let (note, settlements, payment_preimages) = borsh::from_slice(content).ok()?;
+                Some(Self {
+                    settlements,
+                    payment_preimages,
                     ..note
                 })
             }
@@ -97,7 +112,7 @@ mod tests {
         };
         assert_eq!(Note::decode(&bytes).as_ref(), Some(&expected));
         assert_eq!(expected.encode(), bytes);
-        bytes[0] = 3;
+        bytes[0] = 4;
         assert_eq!(Note::decode(&bytes), None);
     }
 }

@@ -4,9 +4,11 @@
 //! notes from the fulfilling step on, which a standby has before the later one is sent. It stays in the
 //! notes until the history of this host and of an attached standby has committed it.
 
+use std::sync::atomic::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::Side;
-use lnquorum_protocol::{Backing, Channel, LiveHtlc, Operation, Slot, Update};
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
+use lnquorum_protocol::{Backing, Channel, LiveHtlc, Operation, Outcome, Slot, Update};
 
 use super::{ChannelTask, get_channel};
 use crate::accounting::{AccountKind, Entry, EntryKind, Origin, build_htlc_key, is_known_funded};
@@ -66,50 +68,56 @@ impl From<Settlement> for Entry {
     }
 }
 
-/// Lists the offerer and the id of each HTLC that `operations` fulfill.
-fn list_fulfilled_htlcs(operations: &[Operation]) -> Vec<(Side, u64)> {
-    fn find_id<F>(update: &Update<F>) -> Option<u64> {
-        match update {
-            Update::Fulfill { htlc_id, .. } => Some(*htlc_id),
+/// Returns the preimage with which the state or one of `operations` fulfills `live`.
+fn find_preimage(live: &LiveHtlc, operations: &[Operation]) -> Option<[u8; 32]> {
+    fn find_in_updates<F>(updates: &[Update<F>], htlc: &Htlc) -> Option<[u8; 32]> {
+        updates.iter().find_map(|update| match *update {
+            Update::Fulfill { htlc_id, preimage } if htlc_id == htlc.id => {
+                (compute_payment_hash(&preimage) == htlc.payment_hash).then_some(preimage)
+            }
             _ => None,
-        }
+        })
     }
-    let mut htlcs = Vec::new();
-    for operation in operations {
-        match operation {
-            Operation::SignRemote { updates, .. } => htlcs.extend(
-                updates
-                    .iter()
-                    .filter_map(find_id)
-                    .map(|id| (Side::Remote, id)),
-            ),
-            Operation::HoldLocal { updates, .. } => htlcs.extend(
-                updates
-                    .iter()
-                    .filter_map(find_id)
-                    .map(|id| (Side::Local, id)),
-            ),
-            _ => {}
-        }
+    if let Some((Outcome::Fulfilled(preimage), _)) = live.removal {
+        return Some(preimage);
     }
-    htlcs
+    operations
+        .iter()
+        .find_map(|operation| match (operation, live.htlc.offerer) {
+            (Operation::SignRemote { updates, .. }, Side::Remote) => {
+                find_in_updates(updates, &live.htlc)
+            }
+            (Operation::HoldLocal { updates, .. }, Side::Local) => {
+                find_in_updates(updates, &live.htlc)
+            }
+            _ => None,
+        })
 }
 
 impl ChannelTask {
-    /// Brings the settlements of the next step's note up to date, for a step with `operations`.
+    /// Brings the settlements and the preimages of the next step's note up to date, for a step with `operations`.
     pub(super) fn update_settlements(&mut self, operations: &[Operation]) {
         let (accounting, settlements) = (&self.node.accounting, &mut self.note.settlements);
         settlements.retain(|settlement| {
             !(settlement.batch_index).is_some_and(|index| accounting.is_durable(index))
         });
-        let fulfilled = list_fulfilled_htlcs(operations);
-        let is_fulfilling =
-            |live: &LiveHtlc| fulfilled.contains(&(live.htlc.offerer, live.htlc.id));
-        let htlcs = get_channel(&self.state).htlcs.iter();
-        for live in htlcs.filter(|live| live.removal.is_some() || is_fulfilling(live)) {
-            if !live.is_fulfilled() && !is_fulfilling(live) {
-                settlements.retain(|settlement| !settlement.is_for(live));
-            } else if !settlements.iter().any(|settlement| settlement.is_for(live)) {
+        let preimages = &mut self.note.payment_preimages;
+        // A payment holds its ticket until the voters have the preimage.
+        if !preimages.is_empty() && self.node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0 {
+            let shared = self.handle.shared.lock();
+            preimages.retain(|ticket, _| shared.routed_tickets.contains(ticket));
+        }
+        for live in &get_channel(&self.state).htlcs {
+            let Some(preimage) = find_preimage(live, operations) else {
+                if live.removal.is_some() {
+                    settlements.retain(|settlement| !settlement.is_for(live));
+                }
+                continue;
+            };
+            if let Some((ticket, Backing::Payment | Backing::DailyLimit)) = live.get_backing() {
+                preimages.insert(ticket, preimage);
+            }
+            if !settlements.iter().any(|settlement| settlement.is_for(live)) {
                 let time_s = self.node.client.get_time_s();
                 settlements.push(Settlement::new(self.handle.slot, live, time_s));
             }

@@ -44,7 +44,7 @@ pub(crate) async fn continue_force_close(node: Arc<Node>, handle: Arc<ChannelHan
     }
 }
 
-/// Acts on a request that an earlier process has published in a step that this one has finished.
+/// Acts on a request of an earlier process that this one learns of after its start.
 pub(crate) fn resume_close(node: &Arc<Node>, request: CloseRequest) {
     let handle = (node.registry.find_by_slot(request.slot)).filter(|_| request.is_active());
     match handle {

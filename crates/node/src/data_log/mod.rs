@@ -197,6 +197,21 @@ pub(crate) fn update_memory(node: &Arc<Node>) {
     invoices::fail_displaced_parts(node);
 }
 
+/// Stores and acts on the outcomes and close requests from a standby's outbox that this process did not know.
+pub(crate) async fn adopt_records(node: &Arc<Node>, mut records: Vec<Record>) -> io::Result<()> {
+    records.retain(|record| match record {
+        Record::Part(part) => node.payment_history.apply_part(part),
+        _ => node.close_requests.apply_record(record),
+    });
+    node.data_log.store.write_records(records.clone()).await?;
+    for record in records {
+        if let Record::CloseRequest(request) = record {
+            control::closing::resume_close(node, request);
+        }
+    }
+    Ok(())
+}
+
 /// Returns the receipts and the close requests that this process did not know.
 fn apply_entries(node: &Node) -> Vec<Record> {
     let (keeper, cipher) = (&node.data_log, node.client.derive_data_cipher());

@@ -14,7 +14,7 @@ const MAX_ROW_COUNT: usize = 2048;
 
 /// The oldest rows of the outbox.
 #[derive(Default)]
-pub(super) struct OutboxPage {
+pub(crate) struct OutboxPage {
     /// Without those that the store has replaced since.
     pub records: Vec<Record>,
     pub deletions: Vec<Write>,
@@ -50,6 +50,18 @@ pub(super) fn read_outbox(store: &PaymentStore, max_bytes: usize) -> io::Result<
             page.records.push(record);
         }
         page.deletions.push((OUTBOX_TABLE, row_key, None));
+    }
+    Ok(page)
+}
+
+/// Returns the outcomes and close requests, which a standby hands to the active node. It blocks on the disk.
+pub(crate) fn read_transferable_records(store: &PaymentStore) -> io::Result<OutboxPage> {
+    let mut page = OutboxPage::default();
+    for (row_key, value) in store.read_range(OUTBOX_TABLE, &[], usize::MAX)? {
+        if let record @ (Record::Part(_) | Record::CloseRequest(_)) = borsh::from_slice(&value)? {
+            page.records.push(record);
+            page.deletions.push((OUTBOX_TABLE, row_key, None));
+        }
     }
     Ok(page)
 }

@@ -23,7 +23,7 @@ use crate::accounting::merge::{list_mergeable_entries, select_unrecorded_entries
 use crate::accounting::{Entry, has_history};
 use crate::channel::Note;
 use crate::data_log::get_log;
-use crate::data_log::outbox::join_log;
+use crate::data_log::outbox::{join_log, read_transferable_records};
 use crate::data_log::replay::{Changes, Position};
 use crate::payment_store::PaymentStore;
 
@@ -143,6 +143,10 @@ impl Follower {
         };
         let greeting = self.store.run_blocking(read).await?;
         let plan: Plan = self.exchange_messages(&mut connection, &greeting).await?;
+        let page = self.store.run_blocking(read_transferable_records).await?;
+        self.exchange_messages::<()>(&mut connection, &page.records)
+            .await?;
+        self.store.commit_writes(page.deletions).await?;
         if let Some(shared) = plan.shared {
             self.hand_over_entries(&mut connection, shared).await?;
         }

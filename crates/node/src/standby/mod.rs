@@ -24,7 +24,8 @@ struct Greeting {
     batch_ids: Vec<BatchId>,
 }
 
-/// The active node's answer. After a `shared` batch, the standby sends lists of entries, of which the last is
+/// The active node's answer. The standby then sends the outcomes and close requests in its outbox. After a
+/// `shared` batch, it also sends lists of entries, of which the last is
 /// empty, and each is acknowledged once it is durable.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Plan {

@@ -15,7 +15,7 @@ use super::copy::StoreScan;
 use super::{Greeting, MergedEntries, Plan, Update};
 use crate::accounting::journal::{BatchId, Journal, read_batch};
 use crate::data_log::replay::Position;
-use crate::data_log::{get_log, wait_until_stored};
+use crate::data_log::{adopt_records, get_log, wait_until_stored};
 use crate::node::Node;
 use crate::payment_store::PaymentStore;
 
@@ -83,6 +83,13 @@ async fn serve_connection(node: &Arc<Node>, mut connection: Connection) -> io::R
     let has_repairable_gap = position.has_gap && !node.data_log.stored.borrow().has_gap;
     let is_copying = shared.is_none() || !position.is_within(&log) || has_repairable_gap;
     send_stream_message(&connection.sender, &Plan { shared, is_copying }).await?;
+    let (adopter, records) = (
+        node.clone(),
+        receive_stream_message(&mut connection.receiver).await?,
+    );
+    // The memory has them first, so their write must not be cancelled.
+    tokio::spawn(async move { adopt_records(&adopter, records).await }).await??;
+    send_stream_message(&connection.sender, &()).await?;
     if let Some(shared) = shared {
         merge_entries(node, &mut connection, shared).await?;
     }

@@ -128,7 +128,7 @@ impl System {
         if may_detach {
             self.attach_standby(&pair).await?;
         }
-        self.finish_load(&load).await?;
+        self.finish_load(&load, may_detach).await?;
         let load = load.take();
         self.check_history(&load).await?;
         // The standby's copy must be as exact.
@@ -219,7 +219,7 @@ impl System {
         require(address_count == stored_count, || {
             format!("expected {stored_count} peers, got {address_count}")
         })?;
-        self.finish_load(&load).await?;
+        self.finish_load(&load, false).await?;
         self.check_history(&load.take()).await
     }
 
@@ -418,15 +418,28 @@ impl System {
     }
 
     /// Repeats every payment, and pays every invoice again. Each invoice must then have been paid exactly once.
-    async fn finish_load(&self, load: &RefCell<Load>) -> Result<(), Violation> {
+    async fn finish_load(&self, load: &RefCell<Load>, may_detach: bool) -> Result<(), Violation> {
         self.wait_until_idle().await?;
         let (payments, invoice_count) =
             (load.borrow().payments.clone(), load.borrow().invoices.len());
         for request in payments {
-            self.nodes
-                .call::<PaymentReceipt>(0, Request::Pay(request))
-                .await
-                .ok();
+            self.wait_until(async || {
+                let result = self
+                    .nodes
+                    .call::<PaymentReceipt>(0, Request::Pay(request.clone()))
+                    .await;
+                // A crash can precede the preimage's write, and a detached standby lacks the note that has it.
+                if may_detach && matches!(&result, Err(ControlError::Pending(reason)) if reason.contains("is not on this node's disk")) {
+                    self.simulation.count_event("standby/payments with an unknown outcome");
+                    return None;
+                }
+                Some(format!(
+                    "the payment of {} msat: {}",
+                    request.amount_msat,
+                    result.err()?
+                ))
+            })
+            .await?;
         }
         for index in 0..invoice_count {
             self.wait_for_outcome(self.pay_confirmed_invoice(load, index))

@@ -176,7 +176,7 @@ impl StepFollower {
                 message_count.send_modify(|count| *count += 1);
             }
         };
-        // It runs when no further message is ready, so one acknowledgment covers many.
+        // It runs whenever the messages pause or yield, so one acknowledgment covers many.
         let send_acknowledgments = async {
             loop {
                 counts.changed().await.map_err(io::Error::other)?;
@@ -186,8 +186,8 @@ impl StepFollower {
         };
         tokio::select! {
             biased;
-            result = apply_messages => result,
             result = send_acknowledgments => result,
+            result = apply_messages => result,
             _ = silence.wait_for(|is_silent| *is_silent) => Err(io::Error::other("the active process is silent")),
         }
     }

@@ -429,7 +429,9 @@ impl System {
                     .call::<PaymentReceipt>(0, Request::Pay(request.clone()))
                     .await;
                 // A crash can precede the preimage's write, and a detached standby lacks the note that has it.
-                if may_detach && matches!(&result, Err(ControlError::Pending(reason)) if reason.contains("is not on this node's disk")) {
+                // A takeover can also leave the record of a part that was never offered.
+                let change = self.get_change(request.amount_msat - PAYMENT_MSAT, Side::Remote);
+                if (may_detach || change.is_none()) && matches!(&result, Err(ControlError::Pending(reason)) if reason.contains("is not on this node's disk")) {
                     self.simulation.count_event("standby/payments with an unknown outcome");
                     return None;
                 }

@@ -4,6 +4,7 @@
 //! in one thread. A fault phase is followed by a healed phase that must converge. The checkers see
 //! what leaves the voters, and their disks at that moment.
 
+mod broadcasts;
 mod byzantine;
 mod checker;
 mod commit;
@@ -67,6 +68,8 @@ pub enum Property {
     Atomicity,
     /// A channel closes only on request, by its peer, or for a deadline.
     NeedlessClose,
+    /// A resolver that works claims an output in time, and pays no more than that needs.
+    Deadline,
 }
 
 /// What a seed runs.

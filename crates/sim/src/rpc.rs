@@ -13,9 +13,11 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::broadcasts::{Broadcasts, list_submissions};
 use super::simulation::Simulation;
 use lnquorum_testkit::ledger::{Behavior, Ledger};
 
@@ -28,6 +30,7 @@ pub(super) enum LedgerHost {
     Voter(VoterIndex),
     Node(usize),
     Watchtower(usize),
+    Recovery,
     /// That of a workload's peers, which has the default configuration.
     Peers,
 }
@@ -41,6 +44,8 @@ pub(super) enum BitcoindFault {
         method: &'static str,
         delay: Duration,
     },
+    /// Each call of these methods gets an error.
+    Disabled(Vec<&'static str>),
     Failing {
         method: &'static str,
         probability: f64,
@@ -55,6 +60,8 @@ struct LedgerLink {
     ledger: Ledger,
     host: Option<LedgerHost>,
     faults: BitcoindFaults,
+    broadcasts: Broadcasts,
+    activity: Arc<Notify>,
     process: CancellationToken,
     /// The probability that a request is lost, and again that its response is.
     loss_probability: Arc<Mutex<f64>>,
@@ -100,6 +107,8 @@ impl Simulation {
             ledger: self.ledger.clone(),
             host,
             faults: self.bitcoind_faults.clone(),
+            broadcasts: self.broadcasts.clone(),
+            activity: self.activity.clone(),
             process: process.clone(),
             loss_probability,
             rng: Mutex::new(StdRng::from_rng(&mut *self.get_rng())),
@@ -144,6 +153,9 @@ impl LedgerLink {
                 }
                 self.transmit().await?;
             }
+            Some(BitcoindFault::Disabled(methods)) if methods.iter().copied().any(is_selected) => {
+                return Ok(build_error_response(request));
+            }
             Some(BitcoindFault::Failing {
                 method,
                 probability,
@@ -152,12 +164,29 @@ impl LedgerLink {
                 if !takes_effect {
                     return Ok(build_error_response(request));
                 }
-                ledger.serve_request(request).await.ok();
+                self.execute_request(ledger, request).await;
                 return Err(RpcError::Unreachable("the connection was reset".into()));
             }
             _ => {}
         }
-        Ok((ledger.serve_request(request).await).expect("RpcClient sends valid JSON"))
+        Ok(self.execute_request(ledger, request).await)
+    }
+
+    /// Has `ledger` answer `request`, and records each transaction that so reaches the miners' mempool.
+    async fn execute_request(&self, ledger: &Ledger, request: &[u8]) -> Vec<u8> {
+        let host = self.host.filter(|_| std::ptr::eq(ledger, &self.ledger));
+        let mut submissions =
+            host.map_or_else(Vec::new, |host| list_submissions(ledger, host, request));
+        let response = (ledger.serve_request(request).await).expect("RpcClient sends valid JSON");
+        submissions.retain(|submission| {
+            let report = ledger.get_transaction(submission.transaction.compute_txid());
+            report.is_some_and(|report| report.height.is_none())
+        });
+        if !submissions.is_empty() {
+            self.broadcasts.lock().extend(submissions);
+            self.activity.notify_waiters();
+        }
+        response
     }
 }
 

@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::broadcasts::Broadcasts;
 use super::checker::{Checker, Funds};
 use super::commit::QueuedReply;
 use super::network::{Delivery, LinkFaults};
@@ -74,6 +75,9 @@ pub(super) struct Simulation {
     pub watchtower_keys: Vec<IdentityKey>,
     pub ledger: Ledger,
     pub bitcoind_faults: BitcoindFaults,
+    pub broadcasts: Broadcasts,
+    /// Notified at each broadcast of ours, and at each message between the node and a peer.
+    pub activity: Arc<Notify>,
     /// The probability that a message between the ledger and one of our processes is lost.
     pub rpc_loss_probability: Arc<Mutex<f64>>,
     pub checker: RefCell<Checker>,
@@ -153,6 +157,8 @@ impl Simulation {
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),
             bitcoind_faults: Arc::default(),
+            broadcasts: Arc::default(),
+            activity: Arc::default(),
             watchtower_keys,
             trace: RefCell::default(),
             event_counts: RefCell::default(),

@@ -120,6 +120,10 @@ impl Funds {
         self.peak_sat_per_vb.update(|peak| peak.max(sat_per_vb));
     }
 
+    pub fn get_peak_sat_per_vb(&self) -> u64 {
+        self.peak_sat_per_vb.get()
+    }
+
     /// Records a pin, a conflict, a censoring block or a ledger fault. A claim of ours can then miss
     /// blocks although it pays the estimate, so near its deadline its fee may rise to half of the HTLCs at stake.
     pub fn record_contest(&self) {

@@ -29,6 +29,10 @@ impl Chain {
         Some(&self.transactions.get(&txid)?.0)
     }
 
+    pub fn get_height(&self, txid: Txid) -> Option<u32> {
+        Some(self.transactions.get(&txid)?.1)
+    }
+
     pub fn get_output(&self, outpoint: OutPoint) -> Option<&TxOut> {
         (self.get_transaction(outpoint.txid)?.output).get(outpoint.vout as usize)
     }

@@ -1,6 +1,6 @@
 //! Which channels exist, and which have a reason to close.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
 
 use super::{Answer, Chain, ChannelKey, Direction, Model, Subject, format_key};
 use crate::{Property, Violation};
@@ -8,13 +8,19 @@ use crate::{Property, Violation};
 /// The node closes 17 blocks before an incoming HTLC expires, and fails it a few blocks earlier.
 const INCOMING_DEADLINE_BLOCKS: u32 = 22;
 const MIN_PAYMENT_EXPIRY_BLOCKS: u32 = 40;
+/// The top byte of the input's sequence in a BOLT 3 commitment.
+const COMMITMENT_SEQUENCE_TAG: u32 = 0x80;
 
 pub(super) struct Channel {
     pub funding_outpoint: OutPoint,
     /// Whether the peer or a deadline has given it a reason to close.
     has_close_reason: bool,
+    /// Whether a reason or a request allows a commitment, and not only a mutual close.
+    allows_commitment: bool,
     /// Whether the peer has broadcast a commitment that it had revoked.
     pub is_breached: bool,
+    /// Whether the ledger has accepted a spend of an HTLC by the peer.
+    pub has_peer_claim: bool,
     /// The last height at which the node and the peer could not update it.
     unreachable_height: Option<u32>,
 }
@@ -24,7 +30,9 @@ impl Model {
         self.channels.entry(key).or_insert(Channel {
             funding_outpoint,
             has_close_reason: false,
+            allows_commitment: false,
             is_breached: false,
+            has_peer_claim: false,
             unreachable_height: None,
         });
     }
@@ -36,11 +44,47 @@ impl Model {
 
     /// Records that the peer closes the channel, or that a documented limit lets it close.
     pub fn allow_close(&mut self, key: ChannelKey) {
+        self.allow_mutual_close(key);
+        self.allow_commitment(key);
+    }
+
+    /// Records that the peer sends `shutdown`.
+    pub fn allow_mutual_close(&mut self, key: ChannelKey) {
         (self.channels.entry(key)).and_modify(|channel| channel.has_close_reason = true);
+    }
+
+    /// Records that a request for a close of the channel is one for a force close.
+    pub fn allow_commitment(&mut self, key: ChannelKey) {
+        (self.channels.entry(key)).and_modify(|channel| channel.allows_commitment = true);
     }
 
     pub fn record_breach(&mut self, key: ChannelKey) {
         (self.channels.entry(key)).and_modify(|channel| channel.is_breached = true);
+    }
+
+    pub fn record_peer_claim(&mut self, key: ChannelKey) {
+        (self.channels.entry(key)).and_modify(|channel| channel.has_peer_claim = true);
+    }
+
+    /// Returns the channel whose funding output `transaction` spends, directly or through outputs whose
+    /// script is not one of `own_scripts`.
+    pub(super) fn find_source_channel(
+        &self,
+        chain: &Chain,
+        transaction: &Transaction,
+        own_scripts: &[ScriptBuf],
+        max_depth: u32,
+    ) -> Option<ChannelKey> {
+        transaction.input.iter().find_map(|input| {
+            let outpoint = input.previous_output;
+            let mut channels = self.channels.iter();
+            let funded = channels.find(|(_, channel)| channel.funding_outpoint == outpoint);
+            funded.map(|(key, _)| *key).or_else(|| {
+                let is_own = own_scripts.contains(&chain.get_output(outpoint)?.script_pubkey);
+                let parent = chain.get_transaction(outpoint.txid).filter(|_| !is_own)?;
+                self.find_source_channel(chain, parent, own_scripts, max_depth.checked_sub(1)?)
+            })
+        })
     }
 
     /// Tells whether the channel's close has at least three confirmations at `height`.
@@ -92,6 +136,15 @@ impl Model {
                 }
                 _ => {}
             }
+            // A small forward is not timed out at a high feerate, so its recipient can claim it late.
+            if htlc.direction == Direction::Incoming
+                && height + INCOMING_DEADLINE_BLOCKS >= expiry
+                && self.is_small(htlc.terms.amount_msat)
+                && (self.find_forward(htlc.terms.hash, htlc.terms.amount_msat))
+                    .is_some_and(|forward| self.channels[&forward.outgoing].has_peer_claim)
+            {
+                due.push(htlc.channel);
+            }
             // A watchtower takes a route that the node has not cancelled for an offered HTLC.
             if let Some(forward) = self.find_forward(htlc.terms.hash, htlc.terms.amount_msat)
                 && height >= forward.expiry
@@ -118,12 +171,26 @@ impl Model {
         due.into_iter().for_each(|key| self.allow_close(key));
     }
 
-    /// Requires a reason for each close. `is_spent` tells whether the mempool or a block has one.
-    pub fn check_closes(&self, is_spent: impl Fn(OutPoint) -> bool) -> Result<(), Violation> {
+    /// Requires a reason for each close, which `find_spend` gets from the mempool or a block.
+    pub fn check_closes(
+        &self,
+        find_spend: impl Fn(OutPoint) -> Option<Transaction>,
+    ) -> Result<(), Violation> {
         for (key, channel) in &self.channels {
+            let Some(close) = find_spend(channel.funding_outpoint) else {
+                continue;
+            };
+            let (name, is_commitment) = (
+                format_key(key),
+                close.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG,
+            );
             Property::NeedlessClose.require(
-                !is_spent(channel.funding_outpoint) || self.may_close(*key),
-                format_args!("channel {} closed without a reason", format_key(key)),
+                self.may_close(*key),
+                format_args!("channel {name} closed without a reason"),
+            )?;
+            Property::NeedlessClose.require(
+                !is_commitment || channel.allows_commitment,
+                format_args!("the mutual close of channel {name} became a force close"),
             )?;
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! The heights by which the HTLCs of a forward must be resolved.
+//! The heights by which HTLCs must be resolved.
 
 use super::htlcs::Htlc;
 use super::{Chain, Direction, Model, format_key};
@@ -8,8 +8,107 @@ use crate::{Property, Violation};
 const TIMEOUT_BLOCKS: u32 = 17;
 /// The blocks that a close and a claim may take.
 const CLAIM_BLOCKS: u32 = 13;
+/// The blocks after its expiry at which a watchtower closes for an HTLC that we have offered.
+const CLOSE_DELAY_BLOCKS: u32 = 4;
+/// The blocks after that expiry by which a claim has reached its cap, with the widest expiry gap.
+const CAP_DELAY_BLOCKS: u32 = 19;
+/// The blocks within which a close and a claim confirm if no miner or fault delays them.
+const CALM_CLAIM_BLOCKS: u32 = 6;
+
+/// What a resolver of ours could do before a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Defence {
+    /// It could read the ledger, sign, and pay any feerate of the run.
+    Contested,
+    /// The block also took every transaction of the mempool, and no fault preceded it.
+    Calm,
+}
 
 impl Model {
+    pub fn record_defence(&mut self, height: u32, defence: Defence) {
+        self.defences.insert(height, defence);
+    }
+
+    /// Records that a reorganization replaces the blocks from `height` on.
+    pub fn forget_defences(&mut self, height: u32) {
+        self.defences.split_off(&height);
+    }
+
+    /// Tells whether a resolver must act at `height`, to have `margin_blocks` before an incoming HTLC
+    /// expires, or to time out an offered one long before its incoming HTLC does.
+    pub fn has_due_htlc(&self, chain: &Chain, height: u32, margin_blocks: u32) -> bool {
+        (self.list_unresolved_htlcs(chain).iter()).any(|htlc| match htlc.direction {
+            Direction::Incoming => htlc.terms.expiry <= height + margin_blocks,
+            Direction::Outgoing => htlc.terms.expiry + CAP_DELAY_BLOCKS <= height,
+        })
+    }
+
+    /// Tells whether a channel that `chain` has not closed has an offer that has expired at `height`.
+    pub fn has_expired_offer(&self, chain: &Chain, height: u32) -> bool {
+        self.list_unresolved_htlcs(chain).iter().any(|htlc| {
+            htlc.direction == Direction::Outgoing
+                && htlc.terms.expiry + 2 < height
+                && chain
+                    .find_spend(self.channels[&htlc.channel].funding_outpoint)
+                    .is_none()
+        })
+    }
+
+    /// Requires that the output of each expired offer was spent as soon as a resolver had enough blocks.
+    pub(super) fn check_timeouts(&self, chain: &Chain) -> Result<(), Violation> {
+        for htlc in self.htlcs.iter().filter(|htlc| {
+            htlc.direction == Direction::Outgoing
+                && !(htlc.is_ended || htlc.is_failed || htlc.fulfilled_at.is_some())
+                && !self.is_small(htlc.terms.amount_msat)
+        }) {
+            let Some(outpoint) = self.find_output(chain, htlc) else {
+                continue;
+            };
+            let spend_height = chain
+                .find_spend(outpoint)
+                .map_or(u32::MAX, |(_, height)| *height);
+            let expiry = htlc.terms.expiry;
+            let deadlines = [
+                self.find_defended_height(
+                    expiry + CLOSE_DELAY_BLOCKS,
+                    Defence::Calm,
+                    CALM_CLAIM_BLOCKS,
+                ),
+                self.find_defended_height(
+                    expiry + CAP_DELAY_BLOCKS,
+                    Defence::Contested,
+                    CLAIM_BLOCKS,
+                ),
+            ];
+            Property::Deadline.require(
+                deadlines.iter().flatten().all(|deadline| spend_height <= *deadline),
+                format_args!(
+                    "offer {} of {} expired at {expiry}, and was spent at {spend_height}, after one of the deadlines {deadlines:?}",
+                    format_key(&htlc.terms.hash),
+                    format_key(&htlc.channel),
+                ),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns the last of the first `block_count` consecutive blocks above `height` that had `min_defence`.
+    fn find_defended_height(
+        &self,
+        height: u32,
+        min_defence: Defence,
+        block_count: u32,
+    ) -> Option<u32> {
+        let mut heights = self
+            .defences
+            .range(height + block_count..)
+            .map(|(last, _)| *last);
+        heights.find(|last| {
+            (last + 1 - block_count..=*last)
+                .all(|height| self.defences.get(&height) >= Some(&min_defence))
+        })
+    }
+
     pub fn count_htlcs_of_fullest_channel(&self) -> usize {
         let count_htlcs = |key| {
             (self.htlcs.iter())

@@ -15,7 +15,15 @@ pub(crate) struct Entry {
     /// Set for the settlement of an HTLC.
     pub hash: Option<PaymentHash>,
     pub txid: Option<Txid>,
-    pub is_withdrawal: bool,
+    pub class: EntryClass,
+}
+
+/// The kinds of entries that the blocks alone can tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EntryClass {
+    Deposit,
+    Withdrawal,
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,16 +123,19 @@ impl Model {
         None
     }
 
-    /// A transaction of the accounts has its fee once, and only a withdrawal is listed as one.
+    /// A transaction of the accounts has its fee once, and exactly the deposits and withdrawals are listed as such.
     fn find_wrong_transaction(
         &self,
         chain: &Chain,
         entries: &[Entry],
         expected: &ExpectedBalances,
     ) -> Option<String> {
-        let is_ours = |script: &ScriptBuf| {
-            *script == expected.wallet_script || expected.reserve_scripts.contains(script)
-        };
+        let own_scripts = [
+            std::slice::from_ref(&expected.wallet_script),
+            &expected.reserve_scripts,
+        ]
+        .concat();
+        let is_ours = |script: &ScriptBuf| own_scripts.contains(script);
         entries.iter().find_map(|entry| {
             let txid = entry.txid?;
             let Some(transaction) = chain.get_transaction(txid) else {
@@ -132,7 +143,14 @@ impl Model {
             };
             let is_withdrawal = (transaction.output.iter())
                 .any(|output| self.withdrawals_sat.contains_key(&output.script_pubkey));
-            if entry.is_withdrawal != is_withdrawal {
+            let is_claim = self.find_source_channel(chain, transaction, &own_scripts, 2).is_some();
+            let has_own_input = (transaction.input.iter())
+                .filter_map(|input| chain.get_output(input.previous_output))
+                .any(|output| is_ours(&output.script_pubkey));
+            let is_deposit = !is_claim && !has_own_input && !matches!(entry.subject, EntrySubject::Channel(_));
+            if (entry.class == EntryClass::Withdrawal) != is_withdrawal
+                || (entry.class == EntryClass::Deposit) != is_deposit
+            {
                 return Some(format!("the history has the wrong kind for {entry:?}"));
             }
             let mut fee_sat = -(transaction.output.iter()).map(|output| output.value.to_sat() as i64).sum::<i64>();

@@ -118,14 +118,27 @@ impl Model {
 
     /// Returns the highest expiry of an HTLC that may be pending, and that `chain` has not resolved.
     pub fn find_last_expiry(&self, chain: &Chain) -> Option<u32> {
-        let is_unresolved = |htlc: &&Htlc| {
-            let funding_outpoint = self.channels[&htlc.channel].funding_outpoint;
-            let outpoint = self.find_output(chain, htlc).unwrap_or(funding_outpoint);
-            !htlc.is_ended && chain.find_spend(outpoint).is_none()
-        };
-        (self.htlcs.iter().filter(is_unresolved))
+        (self.list_unresolved_htlcs(chain).iter())
             .map(|htlc| htlc.terms.expiry)
             .max()
+    }
+
+    /// Returns the number and the total of the HTLCs that may be pending, and that `chain` has not resolved.
+    pub fn sum_unresolved_htlcs_msat(&self, chain: &Chain) -> (usize, u64) {
+        let htlcs = self.list_unresolved_htlcs(chain);
+        (
+            htlcs.len(),
+            htlcs.iter().map(|htlc| htlc.terms.amount_msat).sum(),
+        )
+    }
+
+    pub(super) fn list_unresolved_htlcs(&self, chain: &Chain) -> Vec<&Htlc> {
+        let is_unresolved = |htlc: &&Htlc| {
+            let funding_outpoint = self.channels[&htlc.channel].funding_outpoint;
+            let find_outpoint = || self.find_output(chain, htlc).unwrap_or(funding_outpoint);
+            !htlc.is_ended && chain.find_spend(find_outpoint()).is_none()
+        };
+        self.htlcs.iter().filter(is_unresolved).collect()
     }
 
     pub(super) fn list_htlcs(&self, hash: PaymentHash, direction: Direction) -> Vec<&Htlc> {

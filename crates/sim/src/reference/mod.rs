@@ -6,16 +6,19 @@
 mod chain;
 mod channels;
 mod deadlines;
+mod fees;
 mod history;
 mod htlcs;
 mod payments;
+mod replacements;
 mod wallet;
 
 use std::collections::BTreeMap;
 
 pub(crate) use self::chain::Chain;
 use self::channels::Channel;
-pub(crate) use self::history::{Entry, EntrySubject, ExpectedBalances};
+pub(crate) use self::deadlines::Defence;
+pub(crate) use self::history::{Entry, EntryClass, EntrySubject, ExpectedBalances};
 use self::htlcs::Htlc;
 pub(crate) use self::htlcs::{Direction, HtlcTerms};
 pub(crate) use self::payments::{ForwardTerms, Purpose};
@@ -92,6 +95,8 @@ pub(crate) struct Model {
     min_claimed_msat: u64,
     /// The amount of each withdrawal; `None` for all outputs.
     withdrawals_sat: BTreeMap<bitcoin::ScriptBuf, Option<u64>>,
+    /// By height, the blocks before which a resolver of ours could act.
+    defences: BTreeMap<u32, Defence>,
 }
 
 impl Model {
@@ -116,6 +121,7 @@ impl Model {
     /// Checks every answer, once `chain` has resolved all channels.
     pub fn check_outcomes(&self, chain: &Chain, daily_limit_sat: u64) -> Result<(), Violation> {
         self.check_payments(chain, daily_limit_sat)?;
+        self.check_timeouts(chain)?;
         self.check_wallet(chain)
     }
 

@@ -61,6 +61,19 @@ impl Model {
         (self.forbidden_offers).retain(|_, reason| is_suspended || *reason != SUSPENSION_REASON);
     }
 
+    /// Tells whether the last call for payment `hash` has failed, and each of its parts with it.
+    pub fn has_failed_entirely(&self, hash: PaymentHash) -> bool {
+        self.find_final_failure(&Subject::Payment(hash)).is_some()
+            && (self.list_htlcs(hash, Direction::Outgoing).iter())
+                .all(|part| part.is_ended && part.fulfilled_at.is_none())
+    }
+
+    /// Tells whether `subject` is a payment of which no part is paid in `chain`.
+    pub fn has_paid_nothing(&self, chain: &Chain, subject: &Subject) -> bool {
+        matches!(subject, Subject::Payment(hash)
+            if self.sum_amounts_msat(chain, &self.list_htlcs(*hash, Direction::Outgoing), &[Outcome::Paid]) == 0)
+    }
+
     pub(super) fn check_offer(
         &self,
         channel: ChannelKey,
@@ -191,9 +204,10 @@ impl Model {
         let revealed_msat: u64 = revealed.map(|part| part.terms.amount_msat).sum();
         let breached_msat = self.sum_amounts_msat(chain, &parts, &[Outcome::Breached]);
         // A claim that only the mempool had reveals the preimage too.
-        let has_output = parts.iter().any(|part| !part.is_ended);
+        let has_claim = (parts.iter())
+            .any(|part| !part.is_ended && self.channels[&part.channel].has_peer_claim);
         require_answer(
-            !self.is_done(&subject) || has_output || revealed_msat + breached_msat >= amount_msat,
+            !self.is_done(&subject) || has_claim || revealed_msat + breached_msat >= amount_msat,
             format_args!(
                 "payment {name} was done, but its recipient took {revealed_msat} of {amount_msat} msat"
             ),

@@ -42,9 +42,8 @@ fn build_model(purpose: Purpose, directions: [Direction; 2]) -> Model {
     model
 }
 
-/// Closes channel 1 with its HTLC, and spends that with `witness_element`.
-fn build_chain(witness_element: [u8; 32]) -> Chain {
-    let build_spend = |previous_output| Transaction {
+fn build_spend(previous_output: OutPoint, witness_element: [u8; 32]) -> Transaction {
+    Transaction {
         version: transaction::Version::TWO,
         lock_time: absolute::LockTime::ZERO,
         input: vec![TxIn {
@@ -56,10 +55,18 @@ fn build_chain(witness_element: [u8; 32]) -> Chain {
             value: Amount::from_sat(PART_MSAT / 1000),
             ..TxOut::NULL
         }],
-    };
-    let commitment = build_spend(get_funding_outpoint(1));
-    let claim = build_spend(OutPoint::new(commitment.compute_txid(), 0));
-    Chain::from_iter([(commitment, 1), (claim, 2)])
+    }
+}
+
+/// Closes channel 1 with its HTLC, and spends that with `witness_element`.
+fn build_chain(witness_element: [u8; 32]) -> Chain {
+    build_chain_with_height(witness_element, 2)
+}
+
+fn build_chain_with_height(witness_element: [u8; 32], claim_height: u32) -> Chain {
+    let commitment = build_spend(get_funding_outpoint(1), witness_element);
+    let claim = build_spend(OutPoint::new(commitment.compute_txid(), 0), witness_element);
+    Chain::from_iter([(commitment, 1), (claim, claim_height)])
 }
 
 fn find_broken_property(model: &Model, chain: &Chain) -> Option<Property> {
@@ -117,8 +124,11 @@ fn close_needs_a_request_or_a_deadline() {
     assert!(model.may_close(CHANNELS[0]));
     model.end_call(call, Answer::Failed("refused".into()));
     model.record_block(490, &[CHANNELS[1]]);
-    let check_close =
-        |index| model.check_closes(|outpoint| outpoint == get_funding_outpoint(index));
+    let check_close = |index| {
+        model.check_closes(|outpoint| {
+            (outpoint == get_funding_outpoint(index)).then(|| build_spend(outpoint, [0; 32]))
+        })
+    };
     assert_eq!(
         check_close(0).unwrap_err().property,
         Property::NeedlessClose
@@ -140,7 +150,7 @@ fn history_lists_a_settlement_once() {
             fee_msat: 0,
             hash: Some(get_hash()),
             txid: None,
-            is_withdrawal: false,
+            class: EntryClass::Other,
         }));
         let expected = ExpectedBalances {
             height: 0,
@@ -157,4 +167,68 @@ fn history_lists_a_settlement_once() {
             .unwrap()
             .contains("no fulfilled HTLC")
     );
+}
+
+#[test]
+fn expired_offer_is_spent_once_a_resolver_has_had_enough_blocks() {
+    for (defence, last_height) in [(Defence::Calm, 510), (Defence::Contested, 532)] {
+        let mut model = build_model(Purpose::Forward, [Direction::Incoming, Direction::Outgoing]);
+        let [timely, late] =
+            [last_height, last_height + 1].map(|height| build_chain_with_height([0; 32], height));
+        assert_eq!(find_broken_property(&model, &late), None);
+        (500..540).for_each(|height| model.record_defence(height, defence));
+        assert_eq!(find_broken_property(&model, &timely), None);
+        assert_eq!(
+            find_broken_property(&model, &late),
+            Some(Property::Deadline)
+        );
+    }
+}
+
+#[test]
+fn mutual_close_does_not_become_a_force_close() {
+    let mut model = build_model(
+        Purpose::Invoice { amount_msat: 1 },
+        [Direction::Incoming; 2],
+    );
+    let mutual_close = build_spend(get_funding_outpoint(0), [0; 32]);
+    let mut commitment = mutual_close.clone();
+    commitment.input[0].sequence = bitcoin::Sequence(0x8000_0000);
+    let is_allowed = |model: &Model, close: &Transaction| {
+        (model
+            .check_closes(|outpoint| (outpoint == get_funding_outpoint(0)).then(|| close.clone())))
+        .is_ok()
+    };
+    model.allow_mutual_close(CHANNELS[0]);
+    assert!(is_allowed(&model, &mutual_close) && !is_allowed(&model, &commitment));
+    model.allow_commitment(CHANNELS[0]);
+    assert!(is_allowed(&model, &commitment));
+}
+
+#[test]
+fn only_an_urgent_claim_replaces_a_withdrawal() {
+    let mut model = build_model(
+        Purpose::Invoice { amount_msat: 1 },
+        [Direction::Incoming; 2],
+    );
+    let claim = build_spend(OutPoint::null(), [0; 32]);
+    let mut withdrawal = claim.clone();
+    withdrawal.output[0].script_pubkey = vec![0x51].into();
+    model.add_withdrawal(withdrawal.output[0].script_pubkey.clone(), None);
+    let is_allowed = |transaction, height| {
+        (model.check_replacement(&Chain::default(), [transaction, &withdrawal], height, 3)).is_ok()
+    };
+    assert!(is_allowed(&withdrawal, 400) && is_allowed(&claim, 497) && !is_allowed(&claim, 496));
+}
+
+#[test]
+fn fee_without_a_deadline_follows_the_feerate() {
+    let parent = build_spend(OutPoint::null(), [0; 32]);
+    let mut child = build_spend(OutPoint::new(parent.compute_txid(), 0), [0; 32]);
+    child.output[0].value -= Amount::from_sat(50 * child.vsize() as u64);
+    let chain = Chain::from_iter([(parent, 1), (child.clone(), 10)]);
+    let is_allowed = |peak_sat_per_vb| {
+        (Model::default().check_fee(&chain, &child, &[], peak_sat_per_vb)).is_ok()
+    };
+    assert!(is_allowed(21) && !is_allowed(20));
 }

@@ -235,7 +235,11 @@ impl ChannelTask {
         {
             match call!(self.router, call_once, broadcast_funding, funding).await {
                 Err(status) if status.code() == Code::Unavailable => {}
-                _ => self.funding_height = height,
+                result => {
+                    self.funding_height = height;
+                    self.router
+                        .check_funding_answer(self.funding_outpoint, &result);
+                }
             }
         }
     }

@@ -279,6 +279,8 @@ impl ChannelTask {
                 .collect();
             request.updates = match request.dropped_tickets.is_empty() {
                 true => view.unacknowledged_updates.clone(),
+                // The commitment keeps the probe of an earlier replacement.
+                false if view.unacknowledged_updates.iter().any(is_probe) => Vec::new(),
                 false => vec![self.router.build_probe(self.slot)],
             };
             return Some(request);
@@ -361,4 +363,9 @@ impl ChannelTask {
             Some(Kind::FeeratePerKw(_)) | None => {}
         }
     }
+}
+
+fn is_probe(update: &proto::Update) -> bool {
+    matches!(&update.kind, Some(proto::update::Kind::Add(add))
+        if add.backing.is_some_and(|backing| backing.kind() == proto::backing::Kind::Probe))
 }

@@ -15,12 +15,13 @@ use lnquorum_node::control::{ControlError, OpenRequest, OpenedChannel};
 use lnquorum_protocol::{Act, Approval};
 use rand::RngExt;
 use tokio::sync::mpsc;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::calls::call;
 use super::conversion::*;
 use super::requests::{convert_status, format_approval_file};
 use super::{Connection, Router};
+use crate::Property;
 
 const FUNDING_FEE_SAT: u64 = 1_000;
 
@@ -133,11 +134,29 @@ impl Router {
         self.start_channel(&connection, keys, outpoint, Some(funding.clone()));
         // The channel's task repeats the call, even after a refusal.
         let result = call!(self, call_once, broadcast_funding, funding).await;
+        self.check_funding_answer(outpoint, &result);
         result.map_err(|status| ControlError::Pending(convert_status(status).to_string()))?;
         Ok(OpenedChannel {
             channel_id: ChannelId::from_funding_outpoint(&outpoint),
             funding_txid: outpoint.txid,
         })
+    }
+
+    /// `FAILED_PRECONDITION` says that nothing has changed, so the ledger must lack that funding.
+    pub(super) fn check_funding_answer<T>(&self, outpoint: OutPoint, result: &Result<T, Status>) {
+        let simulation = &self.simulation;
+        if let Err(status) = result {
+            simulation.record_result(Property::Answer.require(
+                status.code() != Code::FailedPrecondition
+                    || simulation.ledger.get_transaction(outpoint.txid).is_none()
+                    || !simulation.bitcoind_faults.lock().is_empty(),
+                format_args!(
+                    "the ledger has the refused funding {}: {}",
+                    outpoint.txid,
+                    status.message()
+                ),
+            ));
+        }
     }
 
     async fn negotiate_as_funder(

@@ -8,7 +8,7 @@ use lnquorum_channel::wire::{Features, NextHop};
 use lnquorum_gateway::proto::route_change::Kind as Change;
 use lnquorum_gateway::proto::update::Kind;
 use lnquorum_gateway::proto::{self, backing};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
 use super::calls::call;
@@ -72,6 +72,8 @@ pub(super) enum OfferStage {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Decision {
+    /// The call that routes it to this ticket has had no final answer.
+    Routing(u64),
     /// It has the ticket.
     Forwarded(u64),
     /// A part of an invoice that waits for the others since this time.
@@ -303,6 +305,7 @@ impl ChannelTask {
             let next = match decision {
                 None if self.handle.is_closing.get() => None,
                 None => Some(self.receive_htlc(htlc).await?),
+                Some(Decision::Routing(ticket)) => Some(self.route_htlc(htlc.id, ticket).await?),
                 Some(Decision::Forwarded(ticket)) => self.follow_forward(htlc, ticket).await?,
                 Some(Decision::Waiting(since)) => {
                     let is_due = since.elapsed() > PAYMENT_PART_TIMEOUT
@@ -398,11 +401,21 @@ impl ChannelTask {
             }),
         };
         let ticket = router.plan_offer(outgoing.slot, terms, payload);
+        self.route_htlc(htlc.id, ticket).await
+    }
+
+    /// Gives the channel's other calls a turn while the gateway answers `UNAVAILABLE`.
+    async fn route_htlc(&mut self, htlc_id: u64, ticket: u64) -> Result<Decision, Status> {
+        let router = self.router.clone();
         let request = self.build_route_request(Change::RouteHtlc(proto::RouteHtlc {
-            htlc_id: htlc.id,
+            htlc_id,
             route: Some(router.get_offer(ticket).build_route()),
         }));
-        match call!(router, call_with_replay, update_routes, request).await {
+        let call = call!(router, call_with_replay, update_routes, request);
+        let Ok(result) = timeout(OFFER_TIMEOUT, call).await else {
+            return Ok(Decision::Routing(ticket));
+        };
+        match result {
             Ok(view) => {
                 self.set_view(view);
                 router.set_stage(ticket, OfferStage::Queued(Instant::now()));
@@ -410,6 +423,7 @@ impl ChannelTask {
             }
             Err(status) => {
                 router.set_stage(ticket, OfferStage::Withdrawn);
+                router.decide((self.slot, htlc_id), Decision::Fail);
                 match status.code() {
                     Code::Aborted => Err(status),
                     _ => Ok(Decision::Fail),

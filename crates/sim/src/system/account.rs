@@ -116,7 +116,7 @@ impl System {
         self.simulation
             .add_to_count("closes/pins that confirmed", pin_count as u64);
         self.check_invoices()?;
-        self.check_penalties()
+        self.check_penalties(0)
     }
 
     /// An invoice settles one payment, so that no payer pays twice.
@@ -132,10 +132,10 @@ impl System {
         Ok(())
     }
 
-    /// Each revocable output of a confirmed breach must reach us within the contest delay, directly
+    /// Each revocable output of `min_value_sat` or more on a confirmed breach must reach us within the contest delay, directly
     /// or through the peer's HTLC transaction. The penalty of an HTLC output may confirm later: the
     /// peer can spend that output only with an HTLC transaction, which starts a new contest delay.
-    fn check_penalties(&self) -> Result<(), Violation> {
+    pub fn check_penalties(&self, min_value_sat: u64) -> Result<(), Violation> {
         let ledger = &self.simulation.ledger;
         let pays_us = |transaction: &Transaction| self.simulation.funds.is_paid_by(transaction);
         let find_spend = |outpoint: OutPoint, height: u32| {
@@ -178,6 +178,9 @@ impl System {
             }
             self.simulation.count_event("closes/confirmed breaches");
             for &index in revocable_output_indexes {
+                if transaction.output[index as usize].value.to_sat() < min_value_sat {
+                    continue;
+                }
                 let is_punished =
                     find_spend(OutPoint::new(*txid, index), height).is_some_and(|spend| {
                         pays_us(&spend.transaction)

@@ -284,6 +284,12 @@ impl Nodes {
         self.watchtowers[index].take();
     }
 
+    pub fn list_running_watchtowers(&self) -> Vec<usize> {
+        Vec::from_iter(
+            (0..WATCHTOWER_COUNT).filter(|&index| self.watchtowers[index].borrow().is_some()),
+        )
+    }
+
     pub fn has_watchtower(&self) -> bool {
         (self.watchtowers.iter()).any(|process| process.borrow().is_some())
     }

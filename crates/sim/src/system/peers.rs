@@ -163,6 +163,7 @@ impl PeerDriver {
             } else if matches!(**message, Message::ChannelReestablish(_)) {
                 observed.unanswered_channels.insert(*channel_id, peer_index);
             }
+            simulation.activity.notify_waiters();
             let sender = sender.select("the peer", "the node");
             tracing::debug!(%channel_id, "{sender} sends {}", describe_message(message));
         } else if !matches!(

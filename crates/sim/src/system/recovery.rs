@@ -1,12 +1,13 @@
 //! Recovery with K devices, after every other process is lost.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::ScriptBuf;
 use lnquorum_admin::AdminError;
-use lnquorum_admin::recovery::{Recovery, SweepOptions};
+use lnquorum_admin::recovery::{Progress, Recovery, SweepOptions};
 use lnquorum_crypto::{DeviceSet, IdentityKey};
 use lnquorum_protocol::{Act, Approval, Freeze, Missing, RecoveryPlan, Refusal, Request, Response};
 use rand::seq::SliceRandom;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 use super::System;
 use crate::checker::Funds;
 use crate::process::Process;
+use crate::rpc::LedgerHost;
 use crate::scenario::Scenario;
 use crate::{Property, Violation};
 use lnquorum_testkit::script::Counterparty;
@@ -27,19 +29,30 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The operator's side of a recovery.
 pub(super) struct RecoveryRun {
     pub drains_early: bool,
+    /// That of the next plan.
+    pub destination: ScriptBuf,
     devices: DeviceSet,
     key: IdentityKey,
     plan: Option<Approval>,
     /// A plan with a foreign destination, which `plan` has replaced.
     replaced_plan: Option<Approval>,
     process: Option<Process<()>>,
-    is_finished: Rc<Cell<bool>>,
+    /// What the last sweep has returned.
+    pub result: Rc<RefCell<Option<Progress>>>,
 }
 
 impl RecoveryRun {
     /// Tells whether the sweep has reported that all funds are at the destination.
     pub fn is_finished(&self) -> bool {
-        self.is_finished.get()
+        self.has_plan() && self.result.borrow().is_some()
+    }
+
+    pub fn stop_sweep(&mut self) {
+        self.process = None;
+    }
+
+    pub fn has_plan(&self) -> bool {
+        self.plan.is_some()
     }
 }
 
@@ -55,10 +68,12 @@ impl System {
         for voter in simulation.plan.list_voters() {
             if !devices.contains(voter) {
                 simulation.crash_voter(voter);
-            } else if simulation.draw_bool(0.5) {
-                simulation.crash_voter(voter);
-                simulation.restart_voter(voter);
+                continue;
             }
+            if simulation.draw_bool(0.5) {
+                simulation.crash_voter(voter);
+            }
+            simulation.restart_voter(voter);
         }
         let key = IdentityKey::generate(&mut *simulation.get_rng());
         let freeze = Act::Freeze(Freeze {
@@ -75,12 +90,13 @@ impl System {
         .await?;
         Ok(RecoveryRun {
             drains_early: false,
+            destination: Funds::build_recovery_destination(),
             devices,
             key,
             plan: None,
             replaced_plan: None,
             process: None,
-            is_finished: Rc::default(),
+            result: Rc::default(),
         })
     }
 
@@ -89,9 +105,7 @@ impl System {
         let process = self.start_tool(&run.key, run.devices).await?;
         let plan = self.repeat_command("plan", async || {
             let recovery = self.connect_recovery(&process, run).await?;
-            recovery
-                .build_plan(Funds::build_recovery_destination())
-                .await
+            recovery.build_plan(run.destination.clone()).await
         });
         let plan = plan.await?;
         for device in run.devices.iter() {
@@ -143,13 +157,14 @@ impl System {
 
     /// Starts the sweep, or crashes it and starts it again.
     pub async fn restart_sweep(&self, run: &mut RecoveryRun) -> Result<(), Violation> {
-        run.process = None;
+        run.stop_sweep();
         let process = self.start_tool(&run.key, run.devices).await?;
         let recovery = self.repeat_command("connect", async || {
             self.connect_recovery(&process, run).await
         });
         let recovery = recovery.await?;
-        let (simulation, is_finished) = (self.simulation.clone(), run.is_finished.clone());
+        run.result.take();
+        let (simulation, final_progress) = (self.simulation.clone(), run.result.clone());
         let options = SweepOptions {
             slot_count: Some(0),
             plan: run.plan.clone(),
@@ -159,7 +174,7 @@ impl System {
         self.simulation.spawn(&process.token, async move {
             let report = |progress: &_| tracing::debug!("{progress}");
             let result = recovery.sweep_funds(options, report).await;
-            is_finished.set(result.is_ok());
+            final_progress.replace(result.as_ref().ok().cloned());
             simulation.record_result(result.map(drop).map_err(|error| {
                 Property::Convergence.build_violation(format_args!("the sweep failed: {error}"))
             }));
@@ -204,7 +219,7 @@ impl System {
         process: &Process<()>,
         run: &RecoveryRun,
     ) -> Result<Recovery, AdminError> {
-        let follower = self.simulation.start_follower(None, &process.token);
+        let follower = (self.simulation).start_follower(Some(LedgerHost::Recovery), &process.token);
         Recovery::connect(process.client.clone(), follower, run.key.public_identity()).await
     }
 

@@ -2,12 +2,12 @@
 
 use lnquorum_sim::{Suite, run_seeds, run_workload_seed};
 
+/// Checks 40 seeds, and further ones until each event has occurred, because any change of the
+/// product's messages gives each seed another run.
 #[test]
 fn quick_workloads_match_the_reference_model() {
     let thread_count = std::thread::available_parallelism().unwrap().get();
-    let report = run_seeds(Suite::Workload, 0..60, thread_count);
-    assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
-    for event in [
+    let mut missing_events = vec![
         "answers/amendment/done",
         "answers/close/done",
         "answers/opening/done",
@@ -22,6 +22,9 @@ fn quick_workloads_match_the_reference_model() {
         "calls/repeated concurrently",
         "faults/a bitcoind fails",
         "faults/a bitcoind lags",
+        "faults/full mempools",
+        "faults/lost announcements",
+        "faults/right after a message or a broadcast",
         "gateway/broadcast_funding/Ok",
         "gateway/calls cancelled",
         "gateway/calls replayed",
@@ -29,15 +32,22 @@ fn quick_workloads_match_the_reference_model() {
         "gateway/update_routes/Ok",
         "rotations/completed",
         "workload/checks of the history",
+        "workload/checks that HTLCs resume",
+        "workload/checks that a rotation completes",
         "workload/claims with a guaranteed feerate",
         "workload/endings by recovery",
         "workload/outages of the node",
-    ] {
-        assert!(
-            report.event_counts.get(event) > Some(&0),
-            "no seed had {event}"
-        );
+        "workload/watchtowers that start when needed",
+    ];
+    for seeds in [0..40, 40..60, 60..100, 100..200] {
+        let report = run_seeds(Suite::Workload, seeds, thread_count);
+        assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
+        missing_events.retain(|event| report.event_counts.get(*event) <= Some(&0));
+        if missing_events.is_empty() {
+            return;
+        }
     }
+    panic!("no seed had the events {missing_events:?}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Lets blocks pass, with one watchtower that works, and with the peers' moves on the ledger.
+//! Lets blocks pass, with faults between them, and with the peers' moves on the ledger.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -7,16 +7,15 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use lnquorum_channel::Side;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, ConnectionAction};
 use tokio::time::sleep;
 
 use super::Workload;
 use super::operations::{Operation, Timing, draw_operation};
+use super::outages::Outage;
 use crate::Violation;
-use crate::reference::Direction;
+use crate::reference::{Defence, Direction};
 use crate::rpc::LedgerHost;
-use crate::system::nodes::WATCHTOWER_COUNT;
 
 /// Longer than a request's timeout, as a real block interval is.
 pub(super) const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
@@ -30,43 +29,17 @@ pub(super) struct PeerConduct {
     claim_height: u32,
 }
 
-/// What does not work while blocks pass.
-#[derive(Default)]
-pub(super) struct Outage {
-    /// Whether the node is stopped, or its bitcoind is faulty.
-    pub lacks_node: bool,
-}
-
 impl Workload {
-    /// Mines up to 80 blocks, perhaps amid `operations`. The node, a peer and one watchtower may be
-    /// unavailable meanwhile.
+    /// Mines up to 80 blocks, perhaps amid `operations`, during an [outage](Self::start_outage).
     pub async fn pass_blocks(self: &Rc<Self>, operations: &[&Operation]) -> Result<(), Violation> {
-        let (simulation, nodes) = (&self.simulation, &self.system.nodes);
-        let outage = Outage {
-            lacks_node: simulation.draw_bool(0.4),
-        };
-        if !outage.lacks_node {
-            if simulation.draw_bool(0.6) {
-                self.reconnect_peers();
-            }
-        } else if simulation.draw_bool(0.7) {
-            simulation.count_event("workload/outages of the node");
-            nodes.crash_all_nodes();
-        } else {
-            self.inject_bitcoind_fault(LedgerHost::Node(nodes.get_host(0)));
-        }
-        let spare_watchtower = simulation.draw_range(0..WATCHTOWER_COUNT);
-        match simulation.draw_range(0..4) {
-            0 => nodes.stop_one_watchtower(spare_watchtower),
-            1 => self.inject_bitcoind_fault(LedgerHost::Watchtower(spare_watchtower)),
-            _ => {}
+        let simulation = &self.simulation;
+        let outage = self.start_outage(simulation.draw_bool(0.4));
+        if !outage.lacks_node && simulation.draw_bool(0.6) {
+            self.reconnect_peers();
         }
         let mut calls = operations.to_vec();
         calls.retain(|operation| matches!(operation.timing, Timing::Traffic | Timing::Concurrent));
         let call_probability = simulation.choose(&[0.0, 0.1, 0.3]);
-        if simulation.draw_bool(0.2) {
-            self.understate_estimate();
-        }
         for _ in 0..simulation.choose(&[0, 2, 8, 20, 40, 60, 80]) {
             if simulation.draw_bool(call_probability) {
                 self.start_operation(draw_operation(simulation, &calls))
@@ -74,83 +47,111 @@ impl Workload {
             }
             self.mine_block(&outage).await?;
             self.disturb_ledger(&outage).await?;
-            if !outage.lacks_node && simulation.draw_bool(0.02) {
-                self.pass_blocks_with_lagging_views().await?;
+            let is_idle = simulation.ledger.get_mempool_size() == 0
+                && self
+                    .get_model()
+                    .find_last_expiry(&self.read_chain())
+                    .is_none();
+            if is_idle && simulation.draw_bool(0.15) {
+                break;
             }
         }
-        simulation.bitcoind_faults.lock().clear();
-        nodes.restart_one_watchtower(spare_watchtower).await?;
-        nodes.start_node(nodes.get_host(0)).await?;
-        self.reconnect_peers();
-        Ok(())
+        self.end_outage().await
     }
 
-    /// Mines a few blocks while the bitcoinds of some voters, or that of a new node, lag or fail.
+    /// Mines a few blocks while the bitcoinds of some voters, or that of a node, lag or fail.
     /// Forwards may be refused meanwhile, but no channel may stall.
     async fn pass_blocks_with_lagging_views(&self) -> Result<(), Violation> {
         let (simulation, nodes) = (&self.simulation, &self.system.nodes);
         let earlier_faults = simulation.bitcoind_faults.lock().clone();
         simulation.count_event("workload/blocks with lagging views");
-        let has_failover = simulation.draw_bool(0.4);
-        let hosts = match has_failover {
-            true => vec![LedgerHost::Node(1 - nodes.get_host(0))],
+        let (has_node_lag, has_failover) =
+            simulation.choose(&[(false, false), (false, false), (true, false), (true, true)]);
+        let hosts = match has_node_lag {
+            true => vec![LedgerHost::Node(
+                nodes.get_host(0) ^ usize::from(has_failover),
+            )],
             false => Vec::from_iter(
-                simulation
-                    .plan
-                    .list_voters()
-                    .filter(|_| simulation.draw_bool(0.6))
+                (simulation.plan.list_voters())
+                    .filter(|_| simulation.draw_bool(0.7))
                     .map(LedgerHost::Voter),
             ),
         };
         hosts
-            .into_iter()
-            .for_each(|host| self.inject_bitcoind_fault(host));
-        let outage = Outage { lacks_node: true };
+            .iter()
+            .for_each(|host| self.inject_bitcoind_fault(*host));
+        // Such faults often have one cause.
+        if let (Some(host), true) = (hosts.first(), simulation.draw_bool(0.7)) {
+            let faults = &mut simulation.bitcoind_faults.lock();
+            let fault = faults[host].clone();
+            faults.extend(hosts.iter().map(|host| (*host, fault.clone())));
+        }
+        let outage = Outage {
+            lacks_node: true,
+            has_lagging_views: true,
+        };
         for index in 0..LAGGING_BLOCK_COUNT {
             if has_failover && index == LAGGING_BLOCK_COUNT / 2 {
                 self.fail_over().await?;
             }
-            self.send_forward().await?;
+            match simulation.draw_bool(0.5) {
+                true => self.send_forward().await?,
+                false => self.release_held_payment().await?,
+            }
             self.mine_block(&outage).await?;
         }
-        if !has_failover {
-            self.wait_until_idle().await?;
+        if !has_node_lag {
+            self.check_channels_respond().await?;
         }
         *simulation.bitcoind_faults.lock() = earlier_faults;
+        self.miners
+            .suspend_faults(simulation.ledger.get_height() + LAGGING_BLOCK_COUNT);
         Ok(())
     }
 
-    /// Has miners require more than the ledger estimates, until the next check.
-    fn understate_estimate(&self) {
-        let ledger = &self.simulation.ledger;
-        self.system.spike_feerate(8..=16);
-        ledger.set_behavior(Behavior {
-            estimate_sat_per_vb: Some(4),
-            ..Behavior::clone(&ledger.get_behavior())
-        });
-    }
-
-    /// Sometimes injects a fault that the watchtowers must survive between two blocks.
+    /// Sometimes injects a fault that the resolvers must survive between two blocks.
     pub async fn disturb_ledger(&self, outage: &Outage) -> Result<(), Violation> {
-        match self.simulation.draw_range(0..50) {
-            0 if self.may_reorganize() => {
-                self.record_next_block(&self.list_unreachable_channels(outage));
-                self.system.reorganize_ledger();
-                Ok(())
-            }
-            1 | 2 => self.evict_transaction().await,
-            3 => self.change_feerate().await,
-            4 if self.system.nodes.has_watchtower() => self.restart_watchtower().await,
-            5 if !outage.lacks_node => self.restart_node().await,
-            6 if !outage.lacks_node => self.fail_over().await,
-            _ => Ok(()),
+        let simulation = &self.simulation;
+        if self
+            .miners
+            .are_faults_suspended(simulation.ledger.get_height())
+        {
+            return Ok(());
         }
-    }
-
-    /// The history does not undo a reorganization of the tip at which it began.
-    pub fn may_reorganize(&self) -> bool {
-        let (nodes, height) = (&self.system.nodes, self.simulation.ledger.get_height());
-        (nodes.get_history_height()).is_some_and(|history_height| height >= history_height + 2)
+        if !outage.lacks_node
+            && self.system.nodes.has_watchtower()
+            && simulation.draw_bool(self.lag_probability)
+        {
+            return self.pass_blocks_with_lagging_views().await;
+        }
+        // Some strike while the resolvers react to the block, and most once they have broadcast.
+        simulation
+            .sleep_between(simulation.choose(&[0..=30, 200..=200, 200..=200]))
+            .await;
+        let factor = if simulation.ledger.get_mempool_size() > 0 {
+            2.5
+        } else {
+            0.6
+        };
+        if !simulation.draw_bool(self.ledger_fault_probability * factor) {
+            return Ok(());
+        }
+        self.miners.record_fault();
+        match simulation.draw_range(0..12) {
+            0 | 1 if self.may_reorganize() => {
+                self.reorganize_ledger(&self.list_unreachable_channels(outage))
+            }
+            2 | 3 => self.evict_transaction().await?,
+            4 => self.change_feerate().await?,
+            5 => self.fill_mempool().await?,
+            6 | 7 => self.lose_announcement(),
+            8 => self.confirm_earlier_transaction(&self.list_unreachable_channels(outage)),
+            9 => self.restart_watchtower().await?,
+            10 if !outage.lacks_node => self.restart_node().await?,
+            11 if !outage.lacks_node => self.fail_over().await?,
+            _ => {}
+        }
+        Ok(())
     }
 
     pub fn reconnect_peers(&self) {
@@ -165,33 +166,25 @@ impl Workload {
             self.move_peer_on_ledger(channel_id, outage).await;
         }
         self.system.nodes.restart_fenced_node().await?;
+        self.start_needed_watchtower(outage).await?;
         sleep(BLOCK_INTERVAL).await;
+        let has_sweep = self.operate_recovery().await?;
         self.check_closes()?;
+        self.check_replacements()?;
         if !outage.lacks_node {
             self.system.nodes.record_synchronization();
         }
-        self.mine_block_now(&self.list_unreachable_channels(outage));
-        Ok(())
-    }
-
-    pub fn mine_block_now(&self, unreachable: &BTreeSet<ChannelId>) {
-        let ledger = &self.simulation.ledger;
-        self.record_next_block(unreachable);
-        // A peer can pay a miner for its commitment. Such a block has no other transaction.
-        let closes = self.list_confirmed_channels().into_values();
-        let closes = closes.filter_map(|channel| ledger.get_spend(&channel.funding_outpoint));
-        let closes = Vec::from_iter(
-            closes
-                .filter(|close| close.height.is_none())
-                .map(|close| close.transaction),
-        );
-        if closes.is_empty()
-            || !self.simulation.draw_bool(0.15)
-            || ledger.mine_transactions(&closes).is_err()
-        {
-            ledger.mine(1);
+        let has_resolver =
+            (has_sweep || self.system.nodes.has_watchtower()) && !outage.has_lagging_views;
+        self.check_announcement(has_resolver, outage)?;
+        let is_calm = self.mine_block_now(&self.list_unreachable_channels(outage));
+        let height = self.simulation.ledger.get_height();
+        if is_calm && (has_resolver || !outage.lacks_node) {
+            self.get_model().record_defence(height, Defence::Calm);
+        } else if has_resolver {
+            self.get_model().record_defence(height, Defence::Contested);
         }
-        tracing::debug!(height = ledger.get_height(), "mined a block");
+        Ok(())
     }
 
     pub fn record_next_block(&self, unreachable: &BTreeSet<ChannelId>) {

@@ -65,6 +65,14 @@ impl Workload {
 
     /// Makes one call, and gives the model its answer.
     pub async fn run_command(self: &Rc<Self>, command: &Command) -> Result<Answer, Violation> {
+        Ok(self.run_command_with_error(command).await?.0)
+    }
+
+    /// Like [`Self::run_command`], and also returns the error of a call that had one.
+    pub async fn run_command_with_error(
+        self: &Rc<Self>,
+        command: &Command,
+    ) -> Result<(Answer, Option<ControlError>), Violation> {
         let mut request = command.request.clone();
         if let Some((act, expires_at_s)) = command.act.clone() {
             let bytes = borsh::to_vec(&self.approve_act(act, expires_at_s));
@@ -76,12 +84,20 @@ impl Workload {
                 _ => {}
             }
         }
+        if let Request::CloseChannel {
+            channel_id,
+            force: true,
+        } = request
+        {
+            self.get_model().allow_commitment(channel_id.0);
+        }
         let call = self
             .get_model()
             .start_call(command.subject.clone(), self.simulation.ledger.get_height());
         tracing::debug!("{} starts", command.subject);
         let result = self.call_with_faults(request).await;
         tracing::debug!("{} is answered with {result:?}", command.subject);
+        let error = result.clone().and_then(Result::err);
         let answer = match result {
             Some(Ok(value)) => {
                 self.check_result(&command.request, value)?;
@@ -96,7 +112,7 @@ impl Workload {
             .map(|text| String::from_iter(text.chars().take_while(char::is_ascii_alphabetic)));
         (self.simulation).count_event(&format!("answers/{subject}/{outcome}").to_lowercase());
         self.get_model().end_call(call, answer.clone());
-        Ok(answer)
+        Ok((answer, error))
     }
 
     /// Returns the result of a request that has no effect unless it is answered.

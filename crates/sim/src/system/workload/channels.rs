@@ -12,7 +12,7 @@ use lnquorum_testkit::peers::{self, ChannelAction, CommitmentChoice, Misbehavior
 use super::Workload;
 use super::calls::Command;
 use crate::Violation;
-use crate::reference::Subject;
+use crate::reference::{Answer, Subject};
 use crate::system::peers::{FundedChannel, PEER_COUNT};
 
 const FUNDING_RANGE_SAT: RangeInclusive<u64> = 2_400_000..=3_000_000;
@@ -22,19 +22,30 @@ const PUSH_RANGE_SAT: RangeInclusive<u64> = 1_000_000..=1_150_000;
 impl Workload {
     /// Has the peers open two to four channels, with no fault.
     pub async fn open_first_channels(self: &Rc<Self>) -> Result<(), Violation> {
+        let max_count = if self.simulation.plan.has_fee_market {
+            8
+        } else {
+            4
+        };
+        self.fund_peer_channels(self.simulation.draw_range(2..=max_count))
+            .await?;
+        self.system.nodes.record_synchronization();
+        self.simulation.ledger.mine(6);
+        self.wait_until_settled().await?;
+        self.check_reports().await
+    }
+
+    /// Repeats the peers' openings until the mempool has `channel_count` more fundings.
+    pub async fn fund_peer_channels(&self, channel_count: u32) -> Result<(), Violation> {
         let (system, ledger) = (&self.system, &self.simulation.ledger);
-        for index in 0..self.simulation.draw_range(
-            2..=if self.simulation.plan.has_fee_market {
-                8
-            } else {
-                4
-            },
-        ) {
+        for index in 0..channel_count {
             let mut request_id = None;
             (system.wait_until(async || {
                 let observed = system.peers.observed.borrow();
                 let mut channels = observed.funded_channels.values();
-                if let Some(channel) = channels.find(|channel| channel.request_id == request_id) {
+                if let Some(channel) = channels
+                    .find(|channel| request_id.is_some() && channel.request_id == request_id)
+                {
                     let report = ledger.get_transaction(channel.funding_outpoint.txid);
                     return report
                         .is_none()
@@ -48,10 +59,7 @@ impl Workload {
             }))
             .await?;
         }
-        system.nodes.record_synchronization();
-        ledger.mine(6);
-        self.wait_until_settled().await?;
-        self.check_reports().await
+        Ok(())
     }
 
     pub async fn open_peer_channel(&self) -> Result<(), Violation> {
@@ -76,6 +84,10 @@ impl Workload {
 
     /// An opening is the one command that the operator must not repeat.
     pub async fn open_own_channel(self: &Rc<Self>) -> Result<(), Violation> {
+        self.request_opening().await.map(drop)
+    }
+
+    pub async fn request_opening(self: &Rc<Self>) -> Result<Answer, Violation> {
         let funding_sat = self.draw_unique_sat(FUNDING_RANGE_SAT);
         let mut act = None;
         if self.simulation.draw_bool(0.3)
@@ -97,7 +109,7 @@ impl Workload {
             }),
             act,
         };
-        self.run_command(&command).await.map(drop)
+        self.run_command(&command).await
     }
 
     pub async fn request_close(self: &Rc<Self>) -> Result<(), Violation> {
@@ -119,16 +131,21 @@ impl Workload {
     }
 
     pub fn start_peer_close(&self, channel_id: ChannelId) {
-        self.get_model().allow_close(channel_id.0);
         let action = self.simulation.choose(&[
             ChannelAction::Shutdown {
                 fee_sat: Some(6_000),
             },
+            ChannelAction::Shutdown { fee_sat: None },
             ChannelAction::Broadcast(CommitmentChoice::Latest),
             ChannelAction::Broadcast(CommitmentChoice::Latest),
+            ChannelAction::Broadcast(CommitmentChoice::OldestUnrevoked),
             ChannelAction::Broadcast(CommitmentChoice::NewestRevoked),
             ChannelAction::Broadcast(CommitmentChoice::RandomRevoked),
         ]);
+        match action {
+            ChannelAction::Shutdown { .. } => self.get_model().allow_mutual_close(channel_id.0),
+            _ => self.get_model().allow_close(channel_id.0),
+        }
         self.system.peers.send_action(channel_id, action);
     }
 

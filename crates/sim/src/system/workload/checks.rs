@@ -8,23 +8,29 @@ use bitcoin::hex::FromHex;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_node::control::{
-    AccountKind, ChannelPhase, ChannelSummary, EntryKind, HistoryEntry, HistoryPage,
+    AccountKind, ChannelPhase, ChannelSummary, EntryKind, HistoryEntry, HistoryPage, NodeInfo,
     PaymentReceipt, Request,
 };
+use lnquorum_protocol::Response;
 use lnquorum_protocol::spend::Account;
 use lnquorum_testkit::ledger::Behavior;
-use lnquorum_testkit::peers::{ChannelSnapshot, HtlcChange, Resolution};
+use lnquorum_testkit::peers::ChannelSnapshot;
 use serde_json::Value;
 
 use super::Workload;
-use super::blocks::Outage;
-use crate::reference::{Entry, EntrySubject, ExpectedBalances, Purpose};
+use super::outages::Outage;
+use crate::reference::{Entry, EntryClass, EntrySubject, ExpectedBalances, Purpose};
+use crate::rpc::LedgerHost;
 use crate::{Property, Violation};
 
 /// The blocks within which a close or a funding that is done must confirm.
 const MAX_CONFIRMATION_BLOCKS: usize = 12;
+/// The blocks before an HTLC's deadline in which the node's claim may replace a withdrawal.
+const NODE_URGENT_BLOCKS: u32 = 6;
+/// Likewise for a watchtower: the last 12 blocks of the close, whose deadline is up to 12 blocks earlier.
+const WATCHTOWER_URGENT_BLOCKS: u32 = 26;
 
-type Snapshots = BTreeMap<ChannelId, ChannelSnapshot>;
+pub(super) type Snapshots = BTreeMap<ChannelId, ChannelSnapshot>;
 
 impl Workload {
     /// Checks the content of a successful answer to `request`.
@@ -58,10 +64,43 @@ impl Workload {
 
     pub fn check_closes(&self) -> Result<(), Violation> {
         let ledger = &self.simulation.ledger;
-        (self.get_model()).check_closes(|outpoint| ledger.get_spend(&outpoint).is_some())
+        (self.get_model()).check_closes(|outpoint| Some(ledger.get_spend(&outpoint)?.transaction))
     }
 
-    /// Requires that every call finishes, that the node forwards again, and that its reports are right.
+    /// Checks what each new broadcast of ours has replaced.
+    pub fn check_replacements(&self) -> Result<(), Violation> {
+        let broadcasts = self.simulation.broadcasts.lock();
+        for broadcast in &broadcasts[self.checked_broadcast_count.replace(broadcasts.len())..] {
+            let urgent_blocks = match broadcast.host {
+                LedgerHost::Node(_) => NODE_URGENT_BLOCKS,
+                LedgerHost::Watchtower(_) => WATCHTOWER_URGENT_BLOCKS,
+                _ => continue,
+            };
+            for replaced in &broadcast.replaced {
+                let transactions = [&broadcast.transaction, replaced];
+                (self.get_model()).check_replacement(
+                    &self.read_chain(),
+                    transactions,
+                    broadcast.height,
+                    urgent_blocks,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the fee of each confirmed transaction that a process of ours has broadcast.
+    pub fn check_fees(&self) -> Result<(), Violation> {
+        let (simulation, chain, model) = (&self.simulation, self.read_chain(), self.get_model());
+        let scripts =
+            Account::ALL.map(|account| simulation.keys.cluster.get_script(account).clone());
+        let peak_sat_per_vb = simulation.funds.get_peak_sat_per_vb();
+        (simulation.broadcasts.lock().iter()).try_for_each(|broadcast| {
+            model.check_fee(&chain, &broadcast.transaction, &scripts, peak_sat_per_vb)
+        })
+    }
+
+    /// Requires that every call finishes, that new calls succeed, and that its reports are right.
     pub async fn check_quiescent_state(self: &Rc<Self>) -> Result<(), Violation> {
         self.simulation.ledger.set_behavior(Behavior {
             lacks_estimate: false,
@@ -70,9 +109,10 @@ impl Workload {
             ..Behavior::clone(&self.simulation.ledger.get_behavior())
         });
         self.wait_until_settled().await?;
-        self.simulation.set_feerate(1);
+        self.clear_mempool_pressure();
         self.finish_withdrawals().await?;
         for remaining_count in (0..MAX_CONFIRMATION_BLOCKS).rev() {
+            self.excuse_preceded_fundings();
             let Some(call) = self.get_model().find_unconfirmed_call(&self.read_chain()) else {
                 break;
             };
@@ -80,7 +120,28 @@ impl Workload {
             self.mine_block(&Outage::default()).await?;
         }
         self.check_reports().await?;
-        self.check_forwarding().await
+        self.check_liveness().await
+    }
+
+    /// A withdrawal that was evicted before a process started can still take its input from a later funding.
+    fn excuse_preceded_fundings(&self) {
+        let (chain, broadcasts) = (self.read_chain(), self.simulation.broadcasts.lock());
+        let find_index = |txid| {
+            (broadcasts.iter()).position(|broadcast| broadcast.transaction.compute_txid() == txid)
+        };
+        for (id, channel) in self.list_funded_channels() {
+            let Some(index) = find_index(channel.funding_outpoint.txid) else {
+                continue;
+            };
+            if (broadcasts[index].transaction.input.iter())
+                .filter_map(|input| {
+                    find_index(chain.find_spend(input.previous_output)?.0.compute_txid())
+                })
+                .any(|spend_index| spend_index < index)
+            {
+                self.get_model().allow_close(id.0);
+            }
+        }
     }
 
     /// Waits until each channel without a reason to close is usable and idle, and each of its HTLCs
@@ -113,19 +174,8 @@ impl Workload {
         Some(format!("channel_reestablish of {id} has no answer"))
     }
 
-    /// Waits until each connected channel without a reason to close has acknowledged the peer's updates.
-    pub async fn wait_until_idle(&self) -> Result<(), Violation> {
-        (self.system.wait_until(async || {
-            let mut snapshots = self.take_open_snapshots().await.into_iter();
-            let (id, _) =
-                snapshots.find(|(_, snapshot)| snapshot.is_usable && !snapshot.is_idle)?;
-            Some(format!("channel {id} stalls while ledger views lag"))
-        }))
-        .await
-    }
-
     /// Returns the peers' view of the channels that are at depth, and have no reason to close.
-    async fn take_open_snapshots(&self) -> Snapshots {
+    pub async fn take_open_snapshots(&self) -> Snapshots {
         let (ledger, mut snapshots) = (&self.simulation.ledger, Snapshots::new());
         for (id, channel) in self.list_funded_channels() {
             let report = ledger.get_transaction(channel.funding_outpoint.txid);
@@ -166,39 +216,12 @@ impl Workload {
         }
     }
 
-    /// Requires that a forward succeeds, unless an HTLC, a suspension or a limit can prevent that.
-    async fn check_forwarding(&self) -> Result<(), Violation> {
-        let settings = self.amendments.settings.borrow().clone();
-        let snapshots = self.take_open_snapshots().await;
-        let has_liquidity = |snapshot: &&ChannelSnapshot| {
-            snapshot
-                .local_balance_msat
-                .min(snapshot.remote_balance_msat)
-                > 200_000_000
-        };
-        if snapshots.values().filter(has_liquidity).count() < 2
-            || settings.suspended
-            || settings.limits.min_expiry_gap_blocks > 40
-            || self
-                .get_model()
-                .find_last_expiry(&self.read_chain())
-                .is_some()
-        {
-            return Ok(());
-        }
-        self.simulation
-            .count_event("workload/checks that forwards resume");
-        (self.system.wait_until(async || {
-            let payment_id = self.send_valid_forward(50_000..=60_000, Resolution::Fulfill)?;
-            self.simulation.sleep_between(1_000..=1_000).await;
-            (self.system.get_change(payment_id, Side::Local) != Some(HtlcChange::Fulfilled))
-                .then(|| "the node refuses every forward".into())
-        }))
-        .await
-    }
-
     /// Compares the node's history and its list of channels with the ledger and the peers.
     pub async fn check_reports(self: &Rc<Self>) -> Result<(), Violation> {
+        let result = self
+            .system
+            .wait_until(async || self.find_overview_error().await);
+        (result.await).map_err(|violation| Property::Answer.build_violation(violation.detail))?;
         if let Some(router) = self.system.nodes.get_router() {
             let result = self
                 .system
@@ -216,11 +239,10 @@ impl Workload {
             .count_event("workload/checks of the history");
         let result = self.system.wait_until(async || {
             let snapshots = self.take_open_snapshots().await;
-            match self.find_history_error(&snapshots).await {
-                None => self.find_listing_error(&snapshots).await,
-                error => error,
-            }
-            .or_else(|| self.find_unanswered_channel())
+            (self.find_history_error(&snapshots).await)
+                .or(self.find_listing_error(&snapshots).await)
+                .or(self.find_info_error(&snapshots).await)
+                .or_else(|| self.find_unanswered_channel())
         });
         (result.await).map_err(|violation| Property::Answer.build_violation(violation.detail))
     }
@@ -266,6 +288,55 @@ impl Workload {
         error.inspect(|_| tracing::trace!("history: {:#?}", page.entries))
     }
 
+    /// Compares with the ledger what `status` reads from each honest voter.
+    async fn find_overview_error(&self) -> Option<String> {
+        let (simulation, chain) = (&self.simulation, self.read_chain());
+        let clients = self.system.nodes.list_clients();
+        let client = clients.iter().find(|client| !client.is_fenced())?;
+        let reserve_sat: u64 = (Account::ALL.into_iter())
+            .filter(|account| *account != Account::Wallet)
+            .map(|account| {
+                (simulation.ledger)
+                    .get_balance(simulation.keys.cluster.get_script(account))
+                    .to_sat()
+            })
+            .sum();
+        let open_count = (self.list_confirmed_channels().values())
+            .filter(|channel| chain.find_spend(channel.funding_outpoint).is_none())
+            .count();
+        for voter in
+            (simulation.plan.list_voters()).filter(|voter| !simulation.plan.is_faulty(*voter))
+        {
+            let response = client
+                .request(voter, lnquorum_protocol::Request::GetOverview)
+                .await;
+            let is_right = matches!(&response, Ok(Response::Overview(overview))
+                if overview.channels.open_channel_count == open_count as u64
+                    && overview.fee_reserve.is_some_and(|reserve| reserve.balance_sat == reserve_sat));
+            if !is_right {
+                return Some(format!(
+                    "voter {voter} reports {response:?}, expected {open_count} channels and a reserve of {reserve_sat} sat"
+                ));
+            }
+        }
+        None
+    }
+
+    /// Compares with the ledger and the peers what `status` reads from the node.
+    async fn find_info_error(self: &Rc<Self>, snapshots: &Snapshots) -> Option<String> {
+        let ledger = &self.simulation.ledger;
+        let info = self.query_node::<NodeInfo>(Request::GetInfo).await;
+        let wallet_sat = ledger
+            .get_balance(self.simulation.keys.cluster.wallet_script())
+            .to_sat();
+        let is_right = info.as_ref().is_some_and(|info| {
+            (info.height, info.wallet_balance_sat) == (Some(ledger.get_height()), wallet_sat)
+                && info.usable_channel_count >= snapshots.len()
+        });
+        (!is_right)
+            .then(|| format!("the node reports {info:?}, and its wallet has {wallet_sat} sat"))
+    }
+
     async fn find_listing_error(self: &Rc<Self>, snapshots: &Snapshots) -> Option<String> {
         let Some(summaries) = self
             .query_node::<Vec<ChannelSummary>>(Request::ListChannels)
@@ -308,6 +379,10 @@ fn convert_entry(entry: &HistoryEntry) -> Entry {
         fee_msat: entry.fee_msat,
         hash: parse_key(&entry.payment_hash),
         txid: entry.txid,
-        is_withdrawal: entry.kind == EntryKind::Withdrawal,
+        class: match entry.kind {
+            EntryKind::Deposit => EntryClass::Deposit,
+            EntryKind::Withdrawal => EntryClass::Withdrawal,
+            _ => EntryClass::Other,
+        },
     }
 }

@@ -8,15 +8,21 @@ use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice};
 
 use super::Workload;
-use super::blocks::{BLOCK_INTERVAL, Outage};
+use super::blocks::BLOCK_INTERVAL;
 use super::channels::build_close;
+use super::outages::Outage;
 use crate::plan::DAILY_LIMIT_SAT;
-use crate::system::recovery::RecoveryRun;
+use crate::reference::{Answer, Subject};
 use crate::{Property, Violation};
 
 /// Blocks at a time while only contest delays run.
 const BLOCK_BATCH_SIZE: u32 = 48;
-const MAX_BATCH_COUNT: u32 = 16;
+const MAX_BATCH_COUNT: u32 = 20;
+/// A smaller output may not be worth the fee of its penalty.
+const MIN_PUNISHED_SAT: u64 = 10_000;
+const FAULTY_BATCH_COUNT: u32 = 5;
+/// Blocks are mined singly for this long after an HTLC's expiry, unless it is resolved.
+const CLAIM_BLOCKS: u32 = 12;
 
 /// Who resolves the channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,42 +50,60 @@ impl Workload {
             // It pays for the closes that have no budget.
             (simulation.funds).deposit_outputs(Account::Wallet, 200_000, 8);
         }
-        let outage = Outage {
-            lacks_node: ending != Node,
+        let outage = match ending {
+            Node | Watchtowers => self.start_outage(ending != Node),
+            Recovery | FeeMarket => Outage {
+                lacks_node: true,
+                ..Outage::default()
+            },
         };
         if outage.lacks_node {
             system.nodes.crash_all_nodes();
         }
-        let mut recovery = None;
         if ending == Recovery {
-            system.nodes.stop_watchtower();
-            let run = recovery.insert(system.freeze_devices().await?);
-            run.drains_early = simulation.draw_bool(0.3);
+            self.start_recovery().await?;
         }
         self.start_closes(ending);
-        if let Some(run) = &mut recovery {
-            system.plan_recovery(run).await?;
-            system.restart_sweep(run).await?;
+        self.mine_past_expiries(&outage).await?;
+        self.watchtower_margin_blocks.take();
+        simulation.bitcoind_faults.lock().clear();
+        if ending == Recovery {
+            self.plan_recovery().await?;
+        } else if !system.nodes.has_watchtower() {
+            system.nodes.restart_watchtower().await?;
         }
-        self.mine_past_expiries(&outage, &mut recovery).await?;
-        self.mine_until_resolved(&outage, recovery.as_ref()).await?;
+        let has_faults = ending != FeeMarket
+            && simulation.draw_bool(if ending == Recovery { 0.7 } else { 0.25 });
+        self.mine_until_resolved(&outage, has_faults).await?;
         if ending != Recovery {
-            system.nodes.start_node(system.nodes.get_host(0)).await?;
-            self.reconnect_peers();
+            self.end_outage().await?;
+            if simulation.draw_bool(0.4) {
+                self.fail_over().await?;
+            }
             self.finish_withdrawals().await?;
-            self.repeat_payments().await?;
             // A node that returns can still broadcast a funding.
-            self.mine_until_resolved(&Outage::default(), None).await?;
+            self.mine_until_resolved(&Outage::default(), false).await?;
+            self.check_payment_answers().await?;
             self.check_reports().await?;
         }
+        simulation.funds.log_confirmed_transactions();
         self.get_model().check_outcomes(
             &self.read_chain(),
             DAILY_LIMIT_SAT * self.amendments.table_count.get(),
         )?;
-        simulation.funds.log_confirmed_transactions();
-        match self.find_unresolved_funds(recovery.as_ref()) {
-            Some(detail) => Err(Property::Balance.build_violation(detail)),
-            None => Ok(()),
+        if let Some(detail) = self
+            .find_unresolved_funds()
+            .or(self.find_unfinished_recovery().await)
+        {
+            return Err(Property::Balance.build_violation(detail));
+        }
+        if ending != FeeMarket {
+            self.check_fees()?;
+        }
+        // A batch of blocks can pass the end of a contest delay while a penalty underpays.
+        match has_faults {
+            true => Ok(()),
+            false => system.check_penalties(MIN_PUNISHED_SAT),
         }
     }
 
@@ -103,35 +127,31 @@ impl Workload {
         }
     }
 
-    async fn mine_past_expiries(
-        &self,
-        outage: &Outage,
-        recovery: &mut Option<RecoveryRun>,
-    ) -> Result<(), Violation> {
-        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+    async fn mine_past_expiries(&self, outage: &Outage) -> Result<(), Violation> {
         loop {
             self.allow_all_closes();
             self.mine_block(outage).await?;
             let last_expiry = self.get_model().find_last_expiry(&self.read_chain());
-            if last_expiry.is_none_or(|expiry| expiry + 5 < ledger.get_height()) {
+            if last_expiry
+                .is_none_or(|expiry| expiry + CLAIM_BLOCKS < self.simulation.ledger.get_height())
+            {
                 return Ok(());
             }
             self.disturb_ledger(outage).await?;
-            if let Some(run) = recovery.as_mut().filter(|_| simulation.draw_bool(0.02)) {
-                simulation.count_event("faults/crashes of the recovery's sweep");
-                self.system.restart_sweep(run).await?;
-            }
         }
     }
 
+    /// With `has_faults`, the ledger stays unreliable and expensive during the first contest delays.
     async fn mine_until_resolved(
         &self,
         outage: &Outage,
-        recovery: Option<&RecoveryRun>,
+        has_faults: bool,
     ) -> Result<(), Violation> {
-        let ledger = &self.simulation.ledger;
-        ledger.set_behavior(Behavior::default());
-        for _ in 0..MAX_BATCH_COUNT {
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+        for batch_index in 0..MAX_BATCH_COUNT {
+            let is_faulty = has_faults && batch_index < FAULTY_BATCH_COUNT;
+            ledger.set_behavior(Behavior::default());
+            self.clear_mempool_pressure();
             self.allow_all_closes();
             for (channel_id, channel) in self.list_confirmed_channels() {
                 if ledger.get_spend(&channel.funding_outpoint).is_none() {
@@ -139,15 +159,28 @@ impl Workload {
                     self.system.peers.send_action(channel_id, action);
                 }
             }
-            for _ in 0..3 {
+            for _ in 0..if is_faulty { 6 } else { 3 } {
+                if is_faulty {
+                    self.disturb_ledger(outage).await?;
+                    if simulation.draw_bool(0.4) {
+                        self.system
+                            .spike_feerate(1..=simulation.choose(&[5, 30, 120]));
+                    }
+                }
                 self.mine_block(outage).await?;
             }
-            if self.find_unresolved_funds(recovery).is_none() && ledger.get_mempool_size() == 0 {
+            if ledger.get_mempool_size() == 0
+                && self.find_unresolved_funds().is_none()
+                && self.find_unfinished_recovery().await.is_none()
+            {
                 break;
             }
+            self.miners.relay_all_transactions();
             ledger.mine(BLOCK_BATCH_SIZE);
             tokio::time::sleep(BLOCK_INTERVAL).await;
         }
+        ledger.set_behavior(Behavior::default());
+        self.clear_mempool_pressure();
         Ok(())
     }
 
@@ -156,41 +189,51 @@ impl Workload {
         (self.list_funded_channels().keys()).for_each(|id| model.allow_close(id.0));
     }
 
-    /// Asks for each payment once more. No channel is left, so the answer only reports its outcome.
-    async fn repeat_payments(self: &Rc<Self>) -> Result<(), Violation> {
-        let commands = self.requests.borrow().clone();
+    /// Asks for each payment until the answer is final. No channel is left, so that only reports its outcome.
+    async fn check_payment_answers(self: &Rc<Self>) -> Result<(), Violation> {
+        let mut commands = self.requests.borrow().clone();
+        commands.retain(|command| matches!(command.subject, Subject::Payment(_)));
         for command in &commands {
-            if matches!(command.subject, crate::reference::Subject::Payment(_)) {
-                self.run_command(command).await?;
-            }
+            (self.system.wait_until(async || {
+                let result = self.run_command_with_error(command).await;
+                self.simulation.record_result(result.clone().map(drop));
+                let (answer, error) = result.ok()?;
+                let message = error.map(|error| error.to_string()).unwrap_or_default();
+                // A host can lack the evidence that a part has failed, and then says so.
+                let is_undecidable = message.contains("the payment may be paid")
+                    && self
+                        .get_model()
+                        .has_paid_nothing(&self.read_chain(), &command.subject);
+                (self.simulation)
+                    .add_to_count("answers/payment/undecidable", is_undecidable.into());
+                (answer == Answer::Unknown && !is_undecidable).then(|| {
+                    format!(
+                        "{} is pending, although all channels are resolved: {message}",
+                        command.subject
+                    )
+                })
+            }))
+            .await?;
         }
         Ok(())
     }
 
-    /// Returns an open channel, a shortfall of our funds, or what an unfinished recovery has left.
-    fn find_unresolved_funds(&self, recovery: Option<&RecoveryRun>) -> Option<String> {
-        let (simulation, chain, channels) = (
-            &self.simulation,
-            self.read_chain(),
-            self.list_confirmed_channels(),
-        );
-        if let Some((id, _)) = (channels.iter())
+    /// Returns an open channel, or a shortfall of our funds.
+    fn find_unresolved_funds(&self) -> Option<String> {
+        let chain = self.read_chain();
+        (self.list_confirmed_channels().iter())
             .find(|(_, channel)| chain.find_spend(channel.funding_outpoint).is_none())
-        {
-            return Some(format!("channel {id} does not close"));
-        }
-        let own_channels: Vec<OutPoint> = (channels.values())
+            .map(|(id, _)| format!("channel {id} does not close"))
+            .or_else(|| self.find_shortfall(0))
+    }
+
+    /// Returns a shortfall of our funds that exceeds `abandoned_sat`.
+    pub fn find_shortfall(&self, abandoned_sat: u64) -> Option<String> {
+        let own_channels: Vec<OutPoint> = (self.list_confirmed_channels().values())
             .filter(|channel| channel.request_id.is_none())
             .map(|channel| channel.funding_outpoint)
             .collect();
-        let income_sat = self.get_model().compute_income_sat(&chain);
-        (simulation.funds.find_shortfall(income_sat, &own_channels)).or_else(|| {
-            let scripts =
-                Account::ALL.map(|account| simulation.keys.cluster.get_script(account).clone());
-            let balance_sat = chain.compute_balance_sat(&scripts, u32::MAX);
-            (!recovery?.is_finished() || balance_sat > 0).then(|| {
-                format!("the recovery has not ended, and our accounts hold {balance_sat} sat")
-            })
-        })
+        let income_sat = self.get_model().compute_income_sat(&self.read_chain());
+        (self.simulation.funds).find_shortfall(income_sat - abandoned_sat as i64, &own_channels)
     }
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
 use lnquorum_testkit::peers::{ConnectionAction, DropPoint};
+use rand::seq::SliceRandom;
 
 use super::Workload;
 use crate::rpc::{BitcoindFault, LedgerHost};
+use crate::system::faults::FALLBACK_SAT_PER_VB;
 use crate::system::nodes::WATCHTOWER_COUNT;
 use crate::system::peers::PEER_COUNT;
 use crate::{Mode, Violation};
@@ -33,8 +35,6 @@ const LEDGER_METHODS: [&str; 15] = [
     "sendrawtransaction",
     "submitpackage",
 ];
-/// The highest feerate that miners require.
-const MAX_SAT_PER_VB: u64 = 25;
 
 impl Workload {
     /// Crashes the node, perhaps with the loss of its log, and starts it again.
@@ -63,8 +63,55 @@ impl Workload {
     }
 
     pub async fn restart_watchtower(&self) -> Result<(), Violation> {
-        let index = self.simulation.draw_range(0..WATCHTOWER_COUNT);
-        self.system.nodes.restart_one_watchtower(index).await
+        let nodes = &self.system.nodes;
+        match self.simulation.draw_item(&nodes.list_running_watchtowers()) {
+            Some(index) => nodes.restart_one_watchtower(index).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Injects a fault within 6 ms of one of the next messages or broadcasts, when most state is in flight.
+    pub async fn interrupt_at_event(self: &Rc<Self>) -> Result<(), Violation> {
+        let (simulation, round) = (&self.simulation, self.round.borrow().clone());
+        for _ in 0..simulation.draw_range(1..=12) {
+            round
+                .run_until_cancelled(simulation.activity.notified())
+                .await;
+        }
+        simulation.sleep_between(0..=6).await;
+        let _guard = self.process_lock.lock().await;
+        if round.is_cancelled() {
+            return Ok(());
+        }
+        simulation.count_event("faults/right after a message or a broadcast");
+        match simulation.draw_range(0..8) {
+            0 | 1 => self.restart_node().await,
+            2 | 3 => self.fail_over().await,
+            4 => self.disturb_voters().await,
+            5 => self.evict_transaction().await,
+            6 => self.mine_block_early().await,
+            _ => self.close_as_peer().await,
+        }
+    }
+
+    /// Cuts off all but K-1 voters for up to 3 s.
+    pub async fn lose_quorum(&self) -> Result<(), Violation> {
+        let simulation = self.simulation.clone();
+        let mut voters = Vec::from_iter(simulation.plan.list_voters());
+        voters.shuffle(&mut simulation.get_rng());
+        voters.drain(..usize::from(simulation.plan.shape.0 - 1));
+        if simulation.plan.mode == Mode::Chaos {
+            self.simulation.spawn(&self.round.borrow(), async move {
+                voters
+                    .iter()
+                    .for_each(|voter| simulation.disconnect_voter(*voter));
+                simulation.sleep_between(1..=3_000).await;
+                voters
+                    .iter()
+                    .for_each(|voter| simulation.repair_voter(*voter));
+            });
+        }
+        Ok(())
     }
 
     /// Gives one voter, or several, a fault for up to 2 s.
@@ -132,9 +179,18 @@ impl Workload {
     pub fn inject_bitcoind_fault(&self, host: LedgerHost) {
         let simulation = &self.simulation;
         let method = simulation.choose(&LEDGER_METHODS);
-        let (fault, event) = match simulation.draw_range(0..6) {
-            0 | 1 => (BitcoindFault::Lagging(simulation.ledger.fork()), "lags"),
-            2 => {
+        simulation.funds.record_feerate(FALLBACK_SAT_PER_VB);
+        let (fault, event) = match simulation.draw_range(0..8) {
+            0..3 => (BitcoindFault::Lagging(simulation.ledger.fork()), "lags"),
+            7 => {
+                let copy = simulation.ledger.fork();
+                copy.set_behavior(Behavior {
+                    is_initial_download: true,
+                    ..Behavior::default()
+                });
+                (BitcoindFault::Lagging(copy), "is in its initial download")
+            }
+            3 => {
                 let delay = Duration::from_millis(simulation.choose(&[50, 1_500, 40_000]));
                 (BitcoindFault::Slow { method, delay }, "is slow")
             }
@@ -156,6 +212,7 @@ impl Workload {
     pub async fn reconfigure_bitcoinds(&self) -> Result<(), Violation> {
         let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
         let mut behavior = Behavior::clone(&ledger.get_behavior());
+        simulation.funds.record_feerate(FALLBACK_SAT_PER_VB);
         match simulation.draw_range(0..5) {
             0 | 1 => behavior.transaction_index = TransactionIndex::Incomplete,
             2 => behavior.spender_index = Some(TransactionIndex::Synced),
@@ -176,8 +233,14 @@ impl Workload {
 
     pub async fn reorganize_blocks(&self) -> Result<(), Violation> {
         if self.may_reorganize() && self.take_spare_block() {
-            self.record_next_block(&self.list_funded_channels().into_keys().collect());
-            self.system.reorganize_ledger();
+            self.reorganize_ledger(&self.list_funded_channels().into_keys().collect());
+        }
+        Ok(())
+    }
+
+    pub async fn mine_earlier_transaction(&self) -> Result<(), Violation> {
+        if self.take_spare_block() {
+            self.confirm_earlier_transaction(&self.list_funded_channels().into_keys().collect());
         }
         Ok(())
     }
@@ -186,27 +249,6 @@ impl Workload {
         let count = self.spare_block_count.get();
         self.spare_block_count.set(count.saturating_sub(1));
         count > 0
-    }
-
-    /// Evicts a transaction that spends no output of the faucet, whose chain would break.
-    pub async fn evict_transaction(&self) -> Result<(), Violation> {
-        let ledger = &self.simulation.ledger;
-        let mut txids = ledger.list_mempool_txids();
-        txids.retain(|&txid| {
-            let report = ledger.get_transaction(txid);
-            report.is_some_and(|report| report.transaction.input[0].witness.size() > 32)
-        });
-        if let Some(txid) = self.simulation.draw_item(&txids) {
-            tracing::debug!(%txid, "evicting");
-            self.simulation.count_event("faults/evictions");
-            ledger.evict_transaction(txid);
-        }
-        Ok(())
-    }
-
-    pub async fn change_feerate(&self) -> Result<(), Violation> {
-        self.system.spike_feerate(1..=MAX_SAT_PER_VB);
-        Ok(())
     }
 
     /// Ends the round. The faulty voters of a minority run stay faulty.

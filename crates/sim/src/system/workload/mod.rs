@@ -12,9 +12,13 @@ mod checks;
 mod ending;
 mod faults;
 mod fee_market;
+mod liveness;
+mod miners;
 mod observation;
 mod operations;
+mod outages;
 mod payments;
+mod recovery;
 mod wallet;
 
 use std::cell::{Cell, RefCell};
@@ -23,12 +27,15 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval};
 use tokio_util::sync::CancellationToken;
 
 use self::amendments::Amendments;
 use self::blocks::PeerConduct;
+use self::miners::Miners;
 use self::operations::{OPERATIONS, Operation, Timing};
+use self::recovery::RecoveryOperator;
 use super::System;
 use super::peers::PEER_COUNT;
 use crate::reference::Model;
@@ -63,6 +70,16 @@ struct Workload {
     offline_peers: RefCell<BTreeSet<u32>>,
     conducts: RefCell<BTreeMap<ChannelId, PeerConduct>>,
     amendments: Amendments,
+    miners: Miners,
+    /// While no watchtower runs, the blocks before an incoming HTLC's expiry at which one starts.
+    watchtower_margin_blocks: Cell<Option<u32>>,
+    recovery: tokio::sync::Mutex<Option<RecoveryOperator>>,
+    /// The number of broadcasts that the model has checked.
+    checked_broadcast_count: Cell<usize>,
+    /// The probability of a fault between two blocks.
+    ledger_fault_probability: f64,
+    /// The probability that a block starts a series during which some ledger views lag.
+    lag_probability: f64,
 }
 
 pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
@@ -71,7 +88,7 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
     simulation.is_close_allowed.set(true);
     let workload = Rc::new(Workload {
         amendments: Amendments::new(&simulation),
-        round: RefCell::new(simulation.stopped.child_token()),
+        round: RefCell::default(),
         simulation: simulation.clone(),
         system,
         model: RefCell::default(),
@@ -85,7 +102,21 @@ pub(super) async fn run(system: Rc<System>) -> Result<(), Violation> {
         requests: RefCell::default(),
         offline_peers: RefCell::default(),
         conducts: RefCell::default(),
+        miners: Miners::default(),
+        watchtower_margin_blocks: Cell::default(),
+        recovery: tokio::sync::Mutex::default(),
+        checked_broadcast_count: Cell::default(),
+        ledger_fault_probability: simulation.choose(&[0.0, 0.1, 0.1, 0.2]),
+        lag_probability: simulation.choose(&[0.0, 0.02, 0.12]),
     });
+    workload.round.borrow().cancel();
+    if !workload.system.account.borrow().has_wallet_funds && simulation.draw_bool(0.7) {
+        simulation.count_event("seeds/with one output in the wallet");
+        (simulation.funds).deposit_outputs(Account::Wallet, 12_000_000, 1);
+        simulation.ledger.mine(3);
+    }
+    // The router pays fixed fees for its fundings.
+    simulation.funds.record_feerate(4);
     workload.open_first_channels().await?;
     simulation.back_up_disks();
     if simulation.plan.mode == Mode::Minority {

@@ -47,6 +47,10 @@ fn record_event(
             },
             ..
         } => model.record_breach(key),
+        ChannelEvent::TransactionAccepted {
+            kind: TransactionKind::HtlcClaim,
+            ..
+        } => model.record_peer_claim(key),
         _ => {}
     }
     Ok(())

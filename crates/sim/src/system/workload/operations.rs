@@ -45,6 +45,7 @@ define_operations! {
     repeat_forward: 3, Concurrent;
     send_invalid_forward: 2, Concurrent;
     send_small_forwards: 2, Concurrent;
+    send_many_forwards: 1, Concurrent;
     release_held_payment: 4, Concurrent;
     pay_new_invoice: 12, Concurrent;
     pay_old_invoice: 3, Concurrent;
@@ -60,6 +61,7 @@ define_operations! {
     withdraw_funds: 5, Concurrent;
     deposit_funds: 1, Concurrent;
     amend_settings: 4, Fault;
+    abandon_amendment: 2, Fault;
     rotate_roster: 2, Exclusive;
 
     restart_node: 4, Exclusive;
@@ -67,6 +69,8 @@ define_operations! {
     restart_watchtower: 1, Exclusive;
     disturb_voters: 5, Fault;
     cut_voter_power: 1, Fault;
+    lose_quorum: 1, Fault;
+    interrupt_at_event: 6, Fault;
     disturb_connection: 4, Fault;
     disturb_bitcoind: 6, Fault;
     reconfigure_bitcoinds: 2, Fault;
@@ -74,6 +78,8 @@ define_operations! {
     reorganize_blocks: 2, Fault;
     evict_transaction: 3, Fault;
     change_feerate: 2, Fault;
+    fill_mempool: 2, Fault;
+    mine_earlier_transaction: 1, Fault;
 }
 
 pub(super) fn draw_operation<'a>(

@@ -54,6 +54,17 @@ impl Workload {
         Ok(())
     }
 
+    /// Sends enough small forwards at once to reach a limit of a channel or of the policy.
+    pub async fn send_many_forwards(&self) -> Result<(), Violation> {
+        use Resolution::*;
+        let range_sat = self.simulation.choose(&[SMALL_HTLC_RANGE_SAT, 200..=900]);
+        for _ in 0..self.simulation.draw_range(8..=32) {
+            let resolution = self.simulation.choose(&[Fulfill, Fail, Hold, Hold]);
+            self.send_valid_forward(range_sat.clone(), resolution);
+        }
+        Ok(())
+    }
+
     /// Returns the id of the payment, if two channels exist.
     pub fn send_valid_forward(
         &self,
@@ -180,27 +191,51 @@ impl Workload {
         let distance_blocks = self
             .simulation
             .choose(&[19, 21, 24, 30, 30, 45, 45, 45, 60, 60]);
+        self.send_htlc(channel_id, payment_hash, amount_msat, distance_blocks);
+    }
+
+    /// Has the peer offer an HTLC whose recipient is the node. Returns the id of the payment.
+    pub fn send_htlc(
+        &self,
+        channel_id: ChannelId,
+        payment_hash: [u8; 32],
+        amount_msat: u64,
+        distance_blocks: u32,
+    ) -> u64 {
+        let payment_id = self.create_payment(Resolution::Fulfill).0;
         let payment = Payment {
-            payment_id: self.create_payment(Resolution::Fulfill).0,
+            payment_id,
             payment_hash: Some(payment_hash),
             amount_msat,
             cltv_expiry: self.simulation.ledger.get_height() + distance_blocks,
             forward: None,
         };
         (self.system.peers).send_action(channel_id, ChannelAction::AddHtlc(payment));
+        payment_id
     }
 
     pub async fn pay_peer(self: &Rc<Self>) -> Result<(), Violation> {
         use Resolution::*;
         let simulation = &self.simulation;
         let resolution = simulation.choose(&[Fulfill, Fulfill, Fulfill, Fail, Hold, Hold]);
-        let (payment_id, payment_hash) = self.create_payment(resolution);
         let is_approved = simulation.draw_bool(0.6);
         let amount_msat = 1000
             * self.draw_unique_sat(match is_approved && simulation.draw_bool(0.3) {
                 true => LARGE_PAYMENT_RANGE_SAT,
                 false => HTLC_RANGE_SAT,
             });
+        let command = self.build_payment(self.draw_peer(), amount_msat, resolution, is_approved);
+        self.issue_command(command).await
+    }
+
+    pub fn build_payment(
+        &self,
+        peer_index: u32,
+        amount_msat: u64,
+        resolution: Resolution,
+        is_approved: bool,
+    ) -> Command {
+        let (payment_id, payment_hash) = self.create_payment(resolution);
         let purpose = Purpose::Payment {
             amount_msat,
             is_approved,
@@ -215,10 +250,10 @@ impl Workload {
             payment_id,
             resolution,
         };
-        self.issue_command(Command {
+        Command {
             subject: Subject::Payment(payment_hash),
             request: Request::Pay(PayRequest {
-                peer_id: self.get_peer_id(self.draw_peer()),
+                peer_id: self.get_peer_id(peer_index),
                 payment_hash,
                 amount_msat,
                 payload: instruction.to_payload(),
@@ -226,8 +261,7 @@ impl Workload {
                 ignores_old_payments: false,
             }),
             act: is_approved.then(|| (act, self.draw_expiry_s())),
-        })
-        .await
+        }
     }
 
     /// Returns a new payment id with its hash.

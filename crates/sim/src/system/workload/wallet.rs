@@ -53,7 +53,7 @@ impl Workload {
     }
 
     /// Does what `approval propose withdrawal` does. Returns `None` if the account cannot pay.
-    async fn propose_withdrawal(
+    pub async fn propose_withdrawal(
         &self,
         account: Account,
         amount_sat: Option<u64>,

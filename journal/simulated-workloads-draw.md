@@ -43,3 +43,42 @@ the fee locks, the table's allowances, the reserve's splits and the receipts of 
 | 29 | [node_replaces_withdrawal_despite_reserve](bugs/node_replaces_withdrawal_despite_reserve.md) | drawn |
 | 30 | [lagging_gateway_refuses_write_off](bugs/lagging_gateway_refuses_write_off.md) | drawn |
 | 31 | [changed_destination_misses_small_payout](bugs/changed_destination_misses_small_payout.md) | drawn |
+
+## The second draw
+
+The first draw had been read before the generator of `5cfd12b0` was written, so it is only a tuning set for that generator. Of the other entries, its author had read the titles.
+That commit's id seeds a second draw from the 288 entries that the table above does not list:
+
+```python
+random.Random(0x5CFD12B0).shuffle(remaining_names)
+```
+
+The rules are the same. To apply them, only each entry's symptom was read before this list was committed. If a fix proves to be in deleted code, the next eligible entry replaces it.
+Each fix is reverted alone, with the same seeds for all. A seed counts only if it passes without the revert.
+
+| Position | Entry | Use |
+|---|---|---|
+| 1 | [refused_attempt_keeps_node_paused](bugs/refused_attempt_keeps_node_paused.md) | drawn |
+| 2 | [cancelled_funding_fails_forever](bugs/cancelled_funding_fails_forever.md) | drawn |
+| 3 | [pending_split_blocks_claims](bugs/pending_split_blocks_claims.md) | excluded: partly open, deleted code |
+| 4 | [reestablish_fails_shallow_mutual_close](bugs/reestablish_fails_shallow_mutual_close.md) | drawn |
+| 5 | [status-hides-sealed-voters](bugs/status-hides-sealed-voters.md) | drawn |
+| 6 | [upgrade_dust_limit](bugs/upgrade_dust_limit.md) | drawn |
+| 7 | [forward_queued_for_locked_channel](bugs/forward_queued_for_locked_channel.md) | drawn |
+| 8 | [concurrent_refusal_keeps_accepted_part](bugs/concurrent_refusal_keeps_accepted_part.md) | excluded: deleted code |
+| 9 | [sweep_abandons_channel_above_feerate_cap](bugs/sweep_abandons_channel_above_feerate_cap.md) | drawn |
+| 10 | [recovery-source-ignores-pending-steps](bugs/recovery-source-ignores-pending-steps.md) | drawn |
+| 11 | [standby_refuses_failed_payment](bugs/standby_refuses_failed_payment.md) | drawn |
+| 12 | [unreserved_allowance_slot_stalls_forwards](bugs/unreserved_allowance_slot_stalls_forwards.md) | drawn |
+| 13 | [withdrawn_step_survives](bugs/withdrawn_step_survives.md) | drawn |
+| 14 | [reorganized_mutual_close_stalls](bugs/reorganized_mutual_close_stalls.md) | drawn |
+| 15 | [lost_fail_back](bugs/lost_fail_back.md) | drawn |
+| 16 | [invoice_with_expired_htlc](bugs/invoice_with_expired_htlc.md) | drawn |
+| 17 | [failing_method_blocks_claims](bugs/failing_method_blocks_claims.md) | drawn |
+| 18 | [funding_replaces_withdrawal](bugs/funding_replaces_withdrawal.md) | drawn |
+| 19 | [refused_funding_stays_unavailable](bugs/refused_funding_stays_unavailable.md) | drawn |
+| 20 | [recovery-ignores-missed-amendment](bugs/recovery-ignores-missed-amendment.md) | drawn |
+| 21 | [route_to_unknown_slot](bugs/route_to_unknown_slot.md) | drawn |
+| 22 | [fee-reserve-theft](bugs/fee-reserve-theft.md) | excluded: deleted code |
+| 23 | [added_watchtower_cannot_read_receipt](bugs/added_watchtower_cannot_read_receipt.md) | excluded: deleted code |
+| 24 | [small_payout_waits_and_stalls](bugs/small_payout_waits_and_stalls.md) | drawn |

@@ -216,7 +216,8 @@ impl Workload {
             if answer == Answer::Done {
                 return Ok(());
             }
-            self.simulation.sleep_between(4_000..=4_000).await;
+            // A node compares a lagging voter's slots after 5 s.
+            self.simulation.sleep_between(7_000..=7_000).await;
         }
         Err(Property::Convergence.build_violation(format_args!(
             "a call without a fault keeps ending as {answer:?}"

@@ -225,7 +225,8 @@ fn only_an_urgent_claim_replaces_a_withdrawal() {
 fn fee_without_a_deadline_follows_the_feerate() {
     let parent = build_spend(OutPoint::null(), [0; 32]);
     let mut child = build_spend(OutPoint::new(parent.compute_txid(), 0), [0; 32]);
-    child.output[0].value -= Amount::from_sat(50 * child.vsize() as u64);
+    let fee_sat = 50 * child.vsize() as u64;
+    child.output[0].value -= Amount::from_sat(fee_sat);
     let chain = Chain::from_iter([(parent, 1), (child.clone(), 10)]);
     let is_allowed = |peak_sat_per_vb| {
         (Model::default().check_fee(&chain, &child, &[], peak_sat_per_vb)).is_ok()

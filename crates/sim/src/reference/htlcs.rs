@@ -192,7 +192,7 @@ impl Model {
             .rfind(|htlc| (htlc.channel, htlc.direction, htlc.terms.id) == (channel, direction, id))
     }
 
-    fn is_claimed(&self, chain: &Chain, htlc: &Htlc) -> bool {
+    pub(super) fn is_claimed(&self, chain: &Chain, htlc: &Htlc) -> bool {
         let input =
             (self.find_output(chain, htlc)).and_then(|output| chain.find_spending_input(output));
         let mut elements = input.into_iter().flat_map(|input| input.witness.iter());

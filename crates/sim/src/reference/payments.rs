@@ -5,7 +5,7 @@ use bitcoin::hex::FromHex;
 
 use super::htlcs::{Htlc, Outcome};
 use super::{
-    Chain, ChannelKey, Direction, HtlcTerms, Model, PaymentHash, Subject, format_key,
+    Answer, Chain, ChannelKey, Direction, HtlcTerms, Model, PaymentHash, Subject, format_key,
     require_answer,
 };
 use crate::{Property, Violation};
@@ -68,10 +68,13 @@ impl Model {
                 .all(|part| part.is_ended && part.fulfilled_at.is_none())
     }
 
-    /// Tells whether `subject` is a payment of which no part is paid in `chain`.
-    pub fn has_paid_nothing(&self, chain: &Chain, subject: &Subject) -> bool {
-        matches!(subject, Subject::Payment(hash)
-            if self.sum_amounts_msat(chain, &self.list_htlcs(*hash, Direction::Outgoing), &[Outcome::Paid]) == 0)
+    /// Tells whether a host may have been lost with the only record of how a part of the payment
+    /// `subject` ended. A claim in `chain` is a record that every host has.
+    pub fn may_lack_outcome(&self, chain: &Chain, subject: &Subject) -> bool {
+        self.list_calls(subject)
+            .any(|call| call.answer == Answer::Unknown)
+            && matches!(subject, Subject::Payment(hash)
+                if !self.list_htlcs(*hash, Direction::Outgoing).iter().any(|part| self.is_claimed(chain, part)))
     }
 
     pub(super) fn check_offer(

@@ -194,16 +194,15 @@ impl Workload {
         let mut commands = self.requests.borrow().clone();
         commands.retain(|command| matches!(command.subject, Subject::Payment(_)));
         for command in &commands {
+            let may_lack_outcome =
+                (self.get_model()).may_lack_outcome(&self.read_chain(), &command.subject);
             (self.system.wait_until(async || {
                 let result = self.run_command_with_error(command).await;
                 self.simulation.record_result(result.clone().map(drop));
                 let (answer, error) = result.ok()?;
                 let message = error.map(|error| error.to_string()).unwrap_or_default();
-                // A host can lack the evidence that a part has failed, and then says so.
-                let is_undecidable = message.contains("the payment may be paid")
-                    && self
-                        .get_model()
-                        .has_paid_nothing(&self.read_chain(), &command.subject);
+                let is_undecidable =
+                    may_lack_outcome && message.contains("the payment may be paid");
                 (self.simulation)
                     .add_to_count("answers/payment/undecidable", is_undecidable.into());
                 (answer == Answer::Unknown && !is_undecidable).then(|| {

@@ -47,7 +47,7 @@ the fee locks, the table's allowances, the reserve's splits and the receipts of 
 ## The second draw
 
 The first draw had been read before the generator of `5cfd12b0` was written, so it is only a tuning set for that generator. Of the other entries, its author had read the titles.
-That commit's id seeds a second draw from the 288 entries that the table above does not list:
+That commit's id, from before a rebase, seeds a second draw from the 288 entries that the table above does not list:
 
 ```python
 random.Random(0x5CFD12B0).shuffle(remaining_names)
@@ -70,7 +70,7 @@ Each fix is reverted alone, with the same seeds for all. A seed counts only if i
 | 10 | [recovery-source-ignores-pending-steps](bugs/recovery-source-ignores-pending-steps.md) | drawn |
 | 11 | [standby_refuses_failed_payment](bugs/standby_refuses_failed_payment.md) | drawn |
 | 12 | [unreserved_allowance_slot_stalls_forwards](bugs/unreserved_allowance_slot_stalls_forwards.md) | drawn |
-| 13 | [withdrawn_step_survives](bugs/withdrawn_step_survives.md) | drawn |
+| 13 | [withdrawn_step_survives](bugs/withdrawn_step_survives.md) | drawn, and then found to be in deleted code |
 | 14 | [reorganized_mutual_close_stalls](bugs/reorganized_mutual_close_stalls.md) | drawn |
 | 15 | [lost_fail_back](bugs/lost_fail_back.md) | drawn |
 | 16 | [invoice_with_expired_htlc](bugs/invoice_with_expired_htlc.md) | drawn |
@@ -82,3 +82,4 @@ Each fix is reverted alone, with the same seeds for all. A seed counts only if i
 | 22 | [fee-reserve-theft](bugs/fee-reserve-theft.md) | excluded: deleted code |
 | 23 | [added_watchtower_cannot_read_receipt](bugs/added_watchtower_cannot_read_receipt.md) | excluded: deleted code |
 | 24 | [small_payout_waits_and_stalls](bugs/small_payout_waits_and_stalls.md) | drawn |
+| 25 | [confirming_funding_is_refused](bugs/confirming_funding_is_refused.md) | replaces 13 |

@@ -1,6 +1,6 @@
 # Generated workloads in the simulation
 
-[Testing](../docs/testing.md#workloads) says what they do. The target was to find 15 of 20 reverted fixes. **They found none, and one after a change made for it.**
+[Testing](../docs/testing.md#workloads) says what they do. The target was to find 15 of 20 reverted fixes. **It is missed. The first generator found none, and the second found one of a fresh draw.**
 
 ## Design
 
@@ -10,9 +10,9 @@
 - **Each seed omits a random part of the operations,** so that the others meet more often.
 - **The gateway's caller is a router of its own,** written from the gateway's contract.
 
-## The reverted fixes
+## The first draw
 
-The [draw](simulated-workloads-draw.md) numbers them. [One patch](simulated-workloads-reverts.patch) on `a74d677b` reverts 17 with `LNQUORUM_REVERT=1,6,...`, and logs where a switch changes the behaviour.
+The [draw](simulated-workloads-draw.md) numbers them. One patch on `a74d677b` reverted 17, and logged where a switch changed the behaviour.
 All 17 were on at once, so one could hide another. The other three are in code that the simulation does not link, and count as misses.
 
 | Generator | Seeds | Found |
@@ -29,12 +29,71 @@ The second has calls while blocks pass, lagging views, low estimates, and checks
 | in the commands | 10, 13, 25 |
 
 Most of the first group cost a delay or a fee, or lose funds only if a second defender fails too. The model checks final outcomes.
-Bounds on delays, and runs with a single defender, are the likely next step.
 
 The patch's switches 101 and 102 break the budgets: no rise to the cap, and no close from a budget. The fee market finds each at seed 4.
 
+## The second generator
+
+It was written from the titles of all entries, and from the first draw's entries in full. Each change is for a class of bugs:
+
+| Class | Change |
+|---|---|
+| One resolver hides another's defect. | Outages leave the node, one watchtower without optional methods, or nobody until an HTLC is due. |
+| A claim comes late. | The model records which blocks had a resolver, and bounds each timeout by them. |
+| A transaction's life cycle | Full mempools, lost announcements, reorganizations with evictions, confirmations of replaced versions, one wallet output. The model sees each replacement. |
+| State is lost at a crash. | A fault strikes within 6 ms of a message or a broadcast. |
+| Something stays refused for good. | After each round, new calls of each kind must succeed. The old check of forwards ran in 5 of 48 seeds; now about one check runs in each. |
+| A recovery's operator | A late plan, other devices, another destination, high feerates. The sweep's result must match the ledger. |
+
+A seed costs about 4.3 CPU seconds, where it cost 2.6 to 3.1. The profile is flat: a quarter is secp256k1, and a crashed process's tasks keep polling, because tokio cannot abort tasks that the product spawns.
+
+Of about 45 failing seeds in the first 3,000, four causes were in the product. The others were errors of the model or the router, or documented outcomes:
+
+- a payment's outcome can be unknown after a lost host, and a rotation waits for a closed channel with an unfinished step;
+- a peer can claim a small forward late, and nobody announces the child of a commitment that has confirmed alone;
+- an evicted withdrawal can take the input of a later funding.
+
+## The second draw
+
+[The patch](simulated-workloads-reverts.patch) has a switch for each revert; the second draw's are its positions plus 200. `LNQUORUM_REVERT` selects one.
+One run of seeds 5000 to 5399 without a revert recorded which switches each seed reaches. A seed that reaches none runs identically, so only the others were repeated, for one revert at a time.
+Seed 5029 failed without a revert, and counts for none. Between the draw and this run only one wait changed, from 4 s to 7 s, against a false alarm.
+
+| Draw | Found | Entries, with a failing seed |
+|---|---|---|
+| **second, unseen** | **1 of 20** | 17 (5136) |
+| first, which the generator was tuned on | 7 of 20 | 10 (5003), 14 (5293), 18 (5389), 27 (5042), 28 (5026), 29 (5359), 31 (5056) |
+
+| Miss | Seeds that reach it | Why |
+|---|---|---|
+| 1, 5 | no switch | The commands of a rotation and `status` are not simulated. |
+| 10 | no switch | No recovery reads a `--source`. |
+| 6 | 0 | No seed upgrades. |
+| 9 | 0 | No estimate exceeds the cap of 500 sat/vB. |
+| 12, 21 | 0 | The operator and the router pass no invalid argument. |
+| 19, 20 | 0 | No amendment changes a channel's terms or a fee cap. |
+| 14 | 0 | No reorganization removed a mutual close. |
+| 4 | 11 | No such reorganization followed the `error`. |
+| 2 | 22 | Nothing reads a watchtower's count of failing channels. |
+| 7 | 81 | It also needs a withheld revocation and an invalid signature on that channel. |
+| 11 | 30 | The model accepted "may be paid" for every unpaid payment. |
+| 15, 18, 25 | 1 each | The race is rare, and that seed had no visible effect. |
+| 16 | 31 | Every part had at least 19 blocks, and no rule bounds that. |
+| 24 | 84 | A delayed payout of small outputs loses nothing once the feerate has fallen. |
+
+The revert of 17 covers its three failing methods, and not the hanging ones. Entry 13 proved to be in deleted code, so 25 replaced it.
+The first draw's misses, with the seeds that reach them, are 1 (7), 6 (0), 11 (1), 16 (183), 19 (142), 20 (0), 22 (61), 23 (0), 24 (140), 26 (14) and 30 (0); 13 and 25 are in the commands.
+Its entry 10 is reverted only in the witness's report. The protocol's suite was not run with these switches.
+
+**The wrong guess** was that a few general rules would cover most bugs. Half of a random draw needs an input that the generator does not have, and each of those is another input.
+The commands' logic was not moved into the simulation: `status` alone has 1,400 lines that read sockets and files.
+
 ## New bugs
 
+- [An early payout confirms to a superseded destination](bugs/changed_destination_misses_early_payout.md)
+- [Three faults without a loss](bugs/workload_finds_without_loss.md)
+- Open: a withdrawal of an output below `confirmation_depth` exits with 3 for good if a reorganization removes that output. It pays nothing, and the model excuses it.
+- Open, cause unknown: one seed's standby said "may be paid" for an approved payment whose failure an earlier host had reported.
 - [A replaced node records a funding as a withdrawal](bugs/fenced_node_records_funding_as_withdrawal.md)
 - [A refused step hides a peer's close](bugs/refused_step_hides_peer_close.md)
 - [Lagging voters refuse a fail-back for good](bugs/lagging_voters_refuse_gateway_fail_back.md)

@@ -450,3 +450,27 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: node }
             exp_annotations: { summary: "The disk or the bitcoind of node does not work." }
+  - interval: 1m
+    input_series:
+      - { series: 'lnquorum_history_prunable_slots{instance="v0"}', values: 3+0x151 }
+      - { series: 'lnquorum_history_pruned_secrets{instance="v0"}', values: 0+10x70 700+0x80 }
+    alert_rule_test:
+      - { alertname: LnquorumPruningBlocked, eval_time: 70m }
+      - alertname: LnquorumPruningBlocked
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: v0 }
+            exp_annotations: { summary: "v0 cannot prune its history, so its disk fills up." }
+  # A dormant voter lags, and may have neither reports nor blocks.
+  - interval: 1m
+    input_series:
+      - { series: 'lnquorum_dormant{instance="v0"}', values: 1+0x151 }
+      - { series: 'lnquorum_ready{instance="v0"}', values: 0+0x151 }
+      - { series: 'lnquorum_ledger_fresh{instance="v0"}', values: 0+0x151 }
+      - { series: 'lnquorum_certified_steps{instance="v0"}', values: 0+0x151 }
+      - { series: 'lnquorum_certified_steps{instance="v1"}', values: 0+10x151 }
+      - { series: 'lnquorum_certified_steps{instance="v2"}', values: 0+10x151 }
+    alert_rule_test:
+      - { alertname: LnquorumVoterDown, eval_time: 140m }
+      - { alertname: LnquorumVoterLagging, eval_time: 140m }
+      - { alertname: LnquorumLedgerStale, eval_time: 140m }

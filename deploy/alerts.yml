@@ -23,7 +23,7 @@ groups:
         annotations:
           summary: One more voter failure blocks force closes.
       - alert: LnquorumVoterDown
-        expr: up{job="lnquorum"} == 0 or lnquorum_ready == 0
+        expr: up{job="lnquorum"} == 0 or (lnquorum_ready == 0 unless lnquorum_dormant == 1)
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -41,13 +41,13 @@ groups:
         annotations:
           summary: "Neither the node nor a watchtower is connected to {{ $labels.instance }}."
       - alert: LnquorumVoterLagging
-        expr: lnquorum_certified_steps < scalar(quantile(0.5, lnquorum_certified_steps offset 2m))
+        expr: lnquorum_certified_steps < scalar(quantile(0.5, lnquorum_certified_steps offset 2m)) unless lnquorum_dormant == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is more than two minutes behind the median voter."
       - alert: LnquorumLedgerStale
-        expr: lnquorum_ledger_fresh == 0 or lnquorum_ledger_height < scalar(quantile(0.5, lnquorum_ledger_height)) - 2
+        expr: (lnquorum_ledger_fresh == 0 or lnquorum_ledger_height < scalar(quantile(0.5, lnquorum_ledger_height)) - 2) unless lnquorum_dormant == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -74,6 +74,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Only {{ $value }} more channels can be opened under max_slot_count."
+      - alert: LnquorumPruningBlocked
+        expr: lnquorum_history_prunable_slots > 0 and changes(lnquorum_history_pruned_secrets[30m]) == 0 unless lnquorum_dormant == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot prune its history, so its disk fills up."
       - alert: LnquorumSlowDisk
         expr: histogram_quantile(0.99, rate(lnquorum_commit_duration_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -25,6 +25,7 @@ use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::clock::Clock;
 use crate::error::{ClientError, Result};
 use crate::hosts::step_stream::StepStream;
+use crate::links::dormancy::Activation;
 use crate::links::fencing::Fence;
 use crate::links::io_runtime::IoRuntime;
 use crate::links::link::Link;
@@ -57,6 +58,7 @@ pub(crate) struct Shared {
     pub started_at: Instant,
     pub clock: Clock,
     pub links: Vec<Link>,
+    pub activation: Activation,
     pub slots: SlotTable,
     pub slot_pool: SlotPool,
     pub point_fetcher: PointFetcher,
@@ -117,6 +119,7 @@ impl Client {
                     .iter()
                     .map(|_| Link::default())
                     .collect(),
+                activation: Activation::default(),
                 slots: SlotTable::default(),
                 slot_pool: SlotPool::default(),
                 point_fetcher: PointFetcher::default(),

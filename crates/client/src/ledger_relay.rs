@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -32,6 +33,7 @@ impl Client {
     /// Serves the voters' ledger views from `follower` until the future is dropped. Light voters
     /// take blocks only from a watchtower or a recovery.
     pub async fn supply_ledger_views(&self, follower: &Follower) -> Infallible {
+        (self.shared.activation.is_block_source).store(true, Ordering::Relaxed);
         let supply_voter = |voter| {
             join3(
                 self.relay_blocks(voter, follower),

@@ -173,7 +173,7 @@ impl Client {
                 let has_all_devices = self
                     .list_devices()
                     .iter()
-                    .all(|device| self.lock_link(device).is_started());
+                    .all(|device| self.lock_link(device).supplies_slot_points());
                 // With all devices up, a failure is a lie or a limit, and will probably repeat.
                 sleep(REFILL_RETRY_INTERVAL * if has_all_devices { 20 } else { 1 }).await;
             }
@@ -224,7 +224,7 @@ impl Client {
         if let Some(device) = self
             .list_devices()
             .iter()
-            .find(|device| !self.lock_link(*device).is_started())
+            .find(|device| !self.lock_link(*device).supplies_slot_points())
         {
             return Err(build_error(device));
         }

@@ -148,6 +148,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("node");
         let options = InitOptions {
+            is_dormant: false,
             name: Name::Node,
             address: None,
             listen: None,

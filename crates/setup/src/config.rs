@@ -34,6 +34,11 @@ pub struct VoterConfig {
     /// default because funds then depend on proof of work; see `journal/light-voters.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub light: bool,
+    /// Whether coordinators send this voter almost nothing while all others are healthy, which saves a
+    /// phone over 100 GB a day. It is off by default because the voter then counts as one of the K-1
+    /// failures; see `journal/dormant-voters.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dormant: bool,
     /// The voter's own bitcoind, unless it is `light`.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub ledger: RpcConfig,

@@ -69,6 +69,8 @@ pub struct InitOptions {
     pub listen: Option<SocketAddr>,
     /// The participant's bitcoind; `None` for a light voter.
     pub ledger: Option<RpcConfig>,
+    /// See [`VoterConfig::dormant`].
+    pub is_dormant: bool,
     /// Encrypts the key file.
     pub passphrase: Option<Passphrase>,
 }
@@ -85,6 +87,7 @@ pub fn initialize_participant(
         address,
         listen,
         ledger,
+        is_dormant,
         passphrase,
     } = options;
     let (key_path, config_path) = (directory.join(KEY_FILE), directory.join(CONFIG_FILE));
@@ -94,6 +97,9 @@ pub fn initialize_participant(
     }
     let (light, ledger) = (ledger.is_none(), ledger.unwrap_or_default());
     let ledger_check = match light {
+        _ if is_dormant && !name.is_voter() => {
+            Err(format!("only a voter can be dormant, not {name}"))
+        }
         true if name.is_voter() => Ok(()),
         true => Err(format!(
             "only a voter can be light; {name} needs a bitcoind"
@@ -111,6 +117,7 @@ pub fn initialize_participant(
             &config_path,
             &VoterConfig {
                 light,
+                dormant: is_dormant,
                 listen,
                 ledger,
                 ..Default::default()

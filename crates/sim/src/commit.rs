@@ -22,6 +22,9 @@ impl Simulation {
     pub fn start_voter_tasks(self: &Rc<Self>, voter: VoterIndex) {
         let process = self.get_machine(voter).process.clone();
         self.get_machine(voter).replies = ReplySchedule::new(Instant::now().into_std());
+        if self.plan.get_dormant_voter() == Some(voter) {
+            self.get_machine(voter).host.core.allow_dormancy();
+        }
         if self.plan.has_followers() {
             let follower = match self.plan.sources.has_light_voters && voter < self.plan.shape.0 {
                 true => self.start_light_follower(),
@@ -40,6 +43,11 @@ impl Simulation {
         let mut machine = self.get_machine(voter);
         if machine.host.is_down {
             return;
+        }
+        match envelope.request {
+            Request::SetActivation(true) => self.add_to_count("dormancy/active polls", 1),
+            Request::SetActivation(false) => self.add_to_count("dormancy/dormant polls", 1),
+            _ => {}
         }
         let now = Instant::now().into_std();
         let is_vote = matches!(envelope.request, Request::Propose { .. });

@@ -32,7 +32,7 @@ pub use self::hostile::fee_attacks::get_fee_attack_name;
 pub use self::plan::Mode;
 use self::plan::Plan;
 use self::simulation::Simulation;
-pub use self::system::DirectedRun;
+pub use self::system::{DirectedRun, DormancyEvent};
 
 /// The most violations that a report lists. Further ones are only counted.
 const MAX_LISTED_VIOLATION_COUNT: usize = 100;
@@ -90,6 +90,8 @@ pub struct LedgerSources {
     pub has_light_voters: bool,
     /// Whether every bitcoind keeps 4,096 blocks and has no `txindex`.
     pub is_pruned: bool,
+    /// Whether the first honest device has `dormant = true`.
+    pub has_dormant_voter: bool,
 }
 
 /// A property that a run broke.
@@ -220,7 +222,7 @@ pub fn run_seeds_with(
                         Suite::Workload => Plan::draw_workload(seed),
                         Suite::FeeAttack => Plan::draw_fee_attack(seed),
                     };
-                    let outcome = run_and_catch_panics(Plan { sources, ..plan });
+                    let outcome = run_and_catch_panics(plan.with_sources(sources));
                     report.lock().add_outcome(seed, outcome);
                 }
             });

@@ -33,6 +33,8 @@ pub(super) struct LinkFaults {
     pub is_unreachable: bool,
     /// While set, every proposal of a step is lost.
     pub drops_proposals: bool,
+    /// While set, the voter answers only the requests of a status poll.
+    pub answers_only_polls: bool,
     /// While set, every certificate of this slot is lost.
     pub lost_certificate_slot: Option<Slot>,
     /// The probability that the voter crashes during a sync that has writes.
@@ -155,6 +157,14 @@ impl Simulation {
                         .iter()
                         .filter_map(|message| self.encode_and_decode(message))
                     {
+                        if self.get_machine(voter).link_faults.answers_only_polls
+                            && !matches!(request, Request::GetStatus | Request::ClaimEpoch(_))
+                        {
+                            continue;
+                        }
+                        if self.plan.get_dormant_voter() == Some(voter) {
+                            self.add_to_count("dormancy/requests", 1);
+                        }
                         if matches!(request, Request::Propose { .. })
                             && self.get_machine(voter).link_faults.drops_proposals
                         {

@@ -123,6 +123,10 @@ impl Plan {
             byzantine_voters: Vec::new(),
             unreliable_voters,
             directed_run: Some(run),
+            sources: crate::LedgerSources {
+                has_dormant_voter: matches!(run, DirectedRun::DormantVoter(_)),
+                ..Default::default()
+            },
             ..Self::draw_without_scenarios(seed).0
         }
     }
@@ -161,6 +165,26 @@ impl Plan {
             is_fee_attack: false,
         };
         (plan, rng)
+    }
+
+    /// Returns this plan with other `sources`. A dormant voter is one of the K-1 failures under which an
+    /// honest node loses no channel. Beside a hostile node, K-1 other voters still lie.
+    pub fn with_sources(mut self, sources: crate::LedgerSources) -> Self {
+        self.sources = sources;
+        let faulty_count = self.byzantine_voters.len() + self.unreliable_voters.len();
+        if sources.has_dormant_voter
+            && self.mode != Mode::Hostile
+            && faulty_count + 1 == usize::from(self.shape.0)
+            && self.unreliable_voters.pop().is_none()
+        {
+            self.byzantine_voters.pop();
+        }
+        self
+    }
+
+    pub fn get_dormant_voter(&self) -> Option<VoterIndex> {
+        (self.list_voters().find(|&voter| !self.is_faulty(voter)))
+            .filter(|_| self.sources.has_dormant_voter)
     }
 
     pub fn has_scenario(&self, scenario: Scenario) -> bool {

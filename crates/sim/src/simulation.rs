@@ -235,6 +235,10 @@ impl Simulation {
         self.add_to_count(event, 1);
     }
 
+    pub fn get_event_count(&self, event: &str) -> u64 {
+        self.event_counts.borrow().get(event).copied().unwrap_or(0)
+    }
+
     pub fn add_to_count(&self, event: &str, count: u64) {
         let mut counts = self.event_counts.borrow_mut();
         match counts.get_mut(event) {

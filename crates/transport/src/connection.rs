@@ -22,6 +22,8 @@ const READ_BYTES: usize = 16 << 10;
 /// when the last has ended, so a stall of this process counts as one at most.
 const SILENCE_PERIOD: Duration = Duration::from_millis(250);
 const SILENT_PERIOD_COUNT: u32 = 3;
+/// See [`FrameSender::set_slow_heartbeats`]. It is below the usual lifetime of a NAT mapping.
+const SLOW_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(20);
 
 /// An authenticated connection.
 pub struct Connection {
@@ -44,7 +46,9 @@ pub struct FrameReceiver {
     has_socket_bytes: Arc<AtomicBool>,
     buffer: BytesMut,
     idle_timeout: Duration,
-    idle_deadline: Instant,
+    /// When `stream` last yielded bytes, or the heartbeats changed their rate.
+    received_at: Instant,
+    has_slow_heartbeats: watch::Receiver<bool>,
     silence: watch::Sender<bool>,
     closed: CancellationToken,
     _close_on_drop: DropGuard,
@@ -55,6 +59,7 @@ struct SendQueue {
     max_queued_bytes: usize,
     filled: Notify,
     drained: Notify,
+    has_slow_heartbeats: watch::Sender<bool>,
     closed: CancellationToken,
 }
 
@@ -86,6 +91,7 @@ impl Connection {
             max_queued_bytes: limits.max_queued_bytes,
             filled: Notify::new(),
             drained: Notify::new(),
+            has_slow_heartbeats: watch::Sender::new(false),
             closed: closed.clone(),
         });
         tokio::spawn(
@@ -98,7 +104,8 @@ impl Connection {
             has_socket_bytes,
             buffer: BytesMut::new(),
             idle_timeout: limits.idle_timeout,
-            idle_deadline: Instant::now() + limits.idle_timeout,
+            received_at: Instant::now(),
+            has_slow_heartbeats: queue.has_slow_heartbeats.subscribe(),
             silence: watch::Sender::new(false),
             _close_on_drop: closed.clone().drop_guard(),
             closed,
@@ -137,6 +144,13 @@ impl FrameSender {
                 result => return result,
             };
         }
+    }
+
+    /// With `true`, this side sends a heartbeat only every 20 s, waits that much longer for the other
+    /// side's bytes, and reports no silence. Both sides must call it for the same frame.
+    pub fn set_slow_heartbeats(&self, is_slow: bool) {
+        (self.0.has_slow_heartbeats)
+            .send_if_modified(|value| mem::replace(value, is_slow) != is_slow);
     }
 
     /// Closes the connection and discards queued frames.
@@ -225,15 +239,25 @@ impl FrameReceiver {
         let mut period_count = 0;
         self.has_socket_bytes.store(false, Ordering::Relaxed);
         let byte_count = loop {
-            let period_end = self.idle_deadline.min(Instant::now() + SILENCE_PERIOD);
+            let is_slow = *self.has_slow_heartbeats.borrow();
+            let idle_deadline =
+                self.received_at + self.idle_timeout + SLOW_HEARTBEAT_INTERVAL * is_slow.into();
+            let period_end = match is_slow {
+                true => idle_deadline,
+                false => idle_deadline.min(Instant::now() + SILENCE_PERIOD),
+            };
             tokio::select! {
                 // Data first: a caller that did not read for a while has not found a dead peer.
                 biased;
                 result = self.stream.read_buf(&mut self.buffer) => break result?,
                 () = self.closed.cancelled() => break 0,
+                Ok(()) = self.has_slow_heartbeats.changed() => {
+                    (self.received_at, period_count) = (Instant::now(), 0);
+                    continue;
+                }
                 () = sleep_until(period_end) => period_count += 1,
             }
-            if period_end == self.idle_deadline {
+            if period_end == idle_deadline {
                 return Err(ReceiveError::Timeout);
             }
             if self.has_socket_bytes.swap(false, Ordering::Relaxed) {
@@ -247,7 +271,7 @@ impl FrameReceiver {
             return Err(ReceiveError::Closed);
         }
         self.silence.send_if_modified(mem::take);
-        self.idle_deadline = Instant::now() + self.idle_timeout;
+        self.received_at = Instant::now();
         Ok(())
     }
 }
@@ -270,15 +294,23 @@ impl SendQueue {
         mut stream: impl AsyncWrite + Unpin,
         heartbeat_interval: Duration,
     ) -> io::Result<()> {
-        let mut heartbeat = tokio::time::interval(heartbeat_interval);
-        heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        heartbeat.reset();
+        let mut heartbeat = start_heartbeat_timer(heartbeat_interval);
+        let mut has_slow_heartbeats = self.has_slow_heartbeats.subscribe();
+        // The rate can change before this task starts.
+        has_slow_heartbeats.mark_changed();
         let mut frames = QueuedFrames::default();
         loop {
             tokio::select! {
                 () = self.filled.notified() => {
                     mem::swap(&mut frames, &mut *self.frames.lock());
                     self.drained.notify_waiters();
+                }
+                Ok(()) = has_slow_heartbeats.changed() => {
+                    heartbeat = start_heartbeat_timer(match *has_slow_heartbeats.borrow() {
+                        true => SLOW_HEARTBEAT_INTERVAL,
+                        false => heartbeat_interval,
+                    });
+                    continue;
                 }
                 _ = heartbeat.tick() => encode_frame(&[], &mut frames.tail),
             }
@@ -292,4 +324,10 @@ impl SendQueue {
             frames.tail.shrink_to(RETAINED_BUFFER_BYTES);
         }
     }
+}
+
+fn start_heartbeat_timer(interval: Duration) -> tokio::time::Interval {
+    let mut timer = tokio::time::interval_at(Instant::now() + interval, interval);
+    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    timer
 }

@@ -177,3 +177,22 @@ async fn connection_that_is_heard_again_is_kept() {
     link.conditions.lock().is_partitioned = false;
     assert!(timeout(Duration::from_secs(60), serving).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_heartbeats_keep_a_connection_until_they_stop() {
+    let (local, remote) = duplex(1 << 20);
+    let (mut local, remote) = (start_connection(local), start_connection(remote));
+    let silence = local.receiver.subscribe_silence();
+    local.sender.set_slow_heartbeats(true);
+    remote.sender.set_slow_heartbeats(true);
+    let result = timeout(Duration::from_secs(200), local.receiver.receive()).await;
+    assert!(result.is_err() && !silence.has_changed().unwrap());
+
+    let (stream, mut raw) = duplex(1 << 20);
+    let (mut local, started_at) = (start_connection(stream), Instant::now());
+    local.sender.set_slow_heartbeats(true);
+    assert!(local.receiver.receive().await.is_err());
+    assert_eq!(started_at.elapsed(), Duration::from_secs(35));
+    drop(local);
+    assert_eq!(raw.read_to_end(&mut Vec::new()).await.unwrap(), 5);
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::spend::{AT_OWN_ESTIMATE, CLOSED_CHANNEL};
-use lnquorum_protocol::{Missing, Refusal, Response, Rule};
+use lnquorum_protocol::{Dormancy, Missing, Refusal, Response, Rule};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -156,7 +156,13 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
     let is_ready = status.reporters.is_none() && status.freeze.is_none() && !status.is_sealed;
     let overview = voter.compute_overview(&service.ledger, service.read_time_s());
     let history = service.store.get_history_progress();
+    let is_dormant = voter.get_dormancy(Some(service.read_time_s())) == Dormancy::Allowed;
     vec![
+        (
+            "dormant",
+            "1 if the voter has `dormant = true` and the node does not need it",
+            Some(is_dormant.into()),
+        ),
         (
             "ready",
             "1 if the voter has caught up and is neither frozen nor sealed",
@@ -225,7 +231,7 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
         (
             "nearest_htlc_expiry_height",
             "Lowest HTLC expiry on an unspent channel",
-            overview.channels.nearest_htlc_expiry.map(u64::from),
+            (overview.channels.nearest_htlc_expiry.map(u64::from)).filter(|_| !is_dormant),
         ),
         (
             "history_stored_secrets",
@@ -236,6 +242,16 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
             "history_missing_secrets",
             "Peer secrets that remain to be copied",
             Some(history.missing_count),
+        ),
+        (
+            "history_pruned_secrets",
+            "Peer secrets that this disk has dropped",
+            Some(history.pruned_count),
+        ),
+        (
+            "history_prunable_slots",
+            "Channels with secrets that wait for the other devices' statements to be pruned",
+            Some(crate::history::list_prunable_ends(service).len() as u64),
         ),
         (
             "history_corruptions",

@@ -47,6 +47,9 @@ pub(crate) async fn read_requests(
         for _ in 0..u32::deserialize(&mut bytes)? {
             let remaining_bytes = bytes.len();
             let (id, request) = <(u64, Request)>::deserialize(&mut bytes)?;
+            if let Request::SetActivation(is_active) = request {
+                origin.sender.set_slow_heartbeats(!is_active);
+            }
             let cost = remaining_bytes - bytes.len() + REQUEST_OVERHEAD_BYTES;
             let permit = match budget.clone().try_acquire_many_owned(cost as u32) {
                 Ok(permit) => permit,

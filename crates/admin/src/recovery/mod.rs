@@ -81,6 +81,7 @@ impl Recovery {
         let client = Client::connect(&directory)
             .await
             .map_err(convert_client_error)?;
+        client.disable_dormancy();
         let rpc = RpcClient::new(&directory.config.ledger)?;
         // A wrong address is an error now, and not retried.
         rpc.get_tip().await?;

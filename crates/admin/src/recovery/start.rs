@@ -37,6 +37,7 @@ pub fn start_recovery(path: &Path, options: StartOptions) -> Result<(Cluster, Fr
     let roster = ManifestFile::load(&manifest_path)?.roster;
     if !path.join(KEY_FILE).exists() {
         let options = InitOptions {
+            is_dormant: false,
             name: Name::Operator,
             address: None,
             listen,

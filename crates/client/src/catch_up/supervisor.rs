@@ -8,6 +8,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Client;
+use crate::links::dormancy::DORMANT_STATUS_INTERVAL;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const STARTING_STATUS_INTERVAL: Duration = Duration::from_millis(20);
@@ -54,6 +55,7 @@ impl Client {
     ) {
         let mut has_sent_statements = false;
         loop {
+            let is_dormant = self.send_activation(voter);
             self.send_watchtower_pass(voter);
             let ((), response) =
                 join(self.claim_link(voter), self.call(voter, Request::GetStatus)).await;
@@ -63,9 +65,12 @@ impl Client {
             let mut interval = STATUS_INTERVAL;
             if let Some(Response::Status(status)) = response {
                 self.handle_status(voter, connection_id, &status);
-                let current = status.reporters.is_some().then_some(status.challenge);
+                let current =
+                    (status.reporters.is_some() && !is_dormant).then_some(status.challenge);
                 challenge.send_if_modified(|known| std::mem::replace(known, current) != current);
-                if current.is_some() {
+                if is_dormant {
+                    (interval, has_sent_statements) = (DORMANT_STATUS_INTERVAL, false);
+                } else if current.is_some() {
                     interval = STARTING_STATUS_INTERVAL;
                 } else if !std::mem::replace(&mut has_sent_statements, true) {
                     self.send_current_statements(voter);
@@ -91,11 +96,14 @@ impl Client {
         if link.connection_id != connection_id {
             return;
         }
-        let previous = link.status.replace(status.clone());
-        if previous.is_some_and(|previous| previous.challenge != status.challenge) {
+        if !self.store_dormant_status(&mut link, status)
+            && (link.status.replace(status.clone()))
+                .is_some_and(|previous| previous.challenge != status.challenge)
+        {
             link.nonces.clear();
         }
         drop(link);
+        self.update_dormancy();
         self.update_watchtower_lag();
         self.update_availability();
         self.refill_nonces(voter);

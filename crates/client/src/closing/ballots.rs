@@ -34,7 +34,7 @@ impl Client {
         tokio::select! {
             biased;
             _ = polls => unreachable!("a cluster has voters, whose polls never end"),
-            result = self.run_ballots(slot, &tally) => result,
+            result = self.activate_if_late(self.run_ballots(slot, &tally)) => result,
         }
     }
 

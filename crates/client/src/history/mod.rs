@@ -47,6 +47,9 @@ impl Client {
                     prune_at = Instant::now() + PRUNE_INTERVAL;
                     continue;
                 }
+                if !self.needs_history_copy(voter) {
+                    break;
+                }
                 copy.fill_gaps(gaps).await;
                 match next_slot {
                     Some(next_slot) if next_slot > first_slot => first_slot = next_slot,

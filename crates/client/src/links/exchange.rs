@@ -23,6 +23,7 @@ pub(crate) struct Exchange {
     retry_counts: [u32; VoterSet::CAPACITY as usize],
     retry_times: BTreeMap<VoterIndex, Instant>,
     last_missing: Option<Missing>,
+    started_at: Instant,
 }
 
 /// An [`Exchange`] of transfers with all voters. Its deadline is extended while responses are
@@ -100,6 +101,7 @@ impl Exchange {
             retry_counts: Default::default(),
             retry_times: BTreeMap::new(),
             last_missing: None,
+            started_at: Instant::now(),
         };
         voters.into().iter().for_each(|voter| exchange.send(voter));
         exchange
@@ -149,6 +151,11 @@ impl Exchange {
                 .extract_if(.., |_, time| *time <= now)
                 .map(|(voter, _)| voter)
                 .collect();
+            // A dormant link fails each request, so it always has a retry.
+            if due != VoterSet::EMPTY && now - self.started_at >= self.client.get_activation_delay()
+            {
+                self.client.activate_dormant_voter();
+            }
             due.iter().for_each(|voter| self.send(voter));
             let wake_time = self
                 .retry_times

@@ -79,6 +79,11 @@ impl LinkEpoch {
     pub fn is_claimed(&self) -> bool {
         !self.is_required || (self.own.is_some() && self.own == self.answered)
     }
+
+    /// Tells whether this process has an epoch that the voter has not answered on this connection.
+    pub fn is_claim_due(&self) -> bool {
+        self.own.is_some() && self.answered.is_none()
+    }
 }
 
 impl Client {

@@ -93,15 +93,18 @@ pub enum VoterState {
     Lost,
     /// It has sealed its records for a rotation. It signs claims, but casts no vote.
     Sealed,
+    /// It has `dormant = true`, and gets almost no request until this coordinator needs it.
+    Dormant,
 }
 
 impl LinkState {
     /// Returns the state, without telling `Slow` from `Ready`.
     fn get_voter_state(&self, now: Instant) -> VoterState {
         match &self.status {
-            _ if !self.is_connected() => VoterState::Down,
+            _ if !self.has_connection() => VoterState::Down,
             _ if self.is_transport_silent => VoterState::Silent,
             _ if self.get_silence(now) >= SILENCE_TIMEOUT => VoterState::Silent,
+            _ if self.dormancy.is_dormant => VoterState::Dormant,
             Some(status) if status.freeze.is_some() => VoterState::Frozen,
             Some(status) if status.has_lost_state => VoterState::Lost,
             _ if self.is_started() && self.epoch.is_claimed() => VoterState::Ready,
@@ -145,8 +148,8 @@ impl Client {
             let quorum = self.cluster().quorums().close;
             loop {
                 tokio::time::sleep(MONITOR_INTERVAL).await;
-                let reachable_count = self
-                    .count_voters(|state| !matches!(state, VoterState::Down | VoterState::Silent));
+                let voters = self.list_voters().iter();
+                let reachable_count = voters.filter(|&voter| self.is_reachable(voter)).count();
                 if reachable_count < quorum {
                     return ClientError::from_unavailable(format_args!(
                         "{reachable_count} voters are reachable, but the close quorum is {quorum}"
@@ -188,13 +191,12 @@ impl Client {
                     state => state,
                 },
                 latency_us: latency.as_micros().try_into().unwrap_or(u64::MAX),
-                step_count: (link.status.as_ref().filter(|_| link.is_connected()))
-                    .map(|status| status.step_count),
+                step_count: link.get_last_status().map(|status| status.step_count),
                 lagging_slot_count: link.lagging_slots.len() as u64,
                 fault_count: link.faults.count,
                 last_fault: link.faults.last_reason.clone(),
                 ledger_height: link.status.as_ref().and_then(|status| status.ledger_height),
-                clock_offset_s: clock_offset_s.filter(|_| link.is_connected()),
+                clock_offset_s: clock_offset_s.filter(|_| link.has_connection()),
             }
         };
         let voters = self.list_voters().iter().map(describe_voter).collect();
@@ -266,6 +268,12 @@ impl Client {
     /// Tells whether `voter` is connected, caught up and not silent.
     pub(crate) fn is_responding(&self, voter: VoterIndex) -> bool {
         self.lock_link(voter).get_voter_state(Instant::now()) == VoterState::Ready
+    }
+
+    /// Tells whether `voter` is connected and not silent.
+    pub(super) fn is_reachable(&self, voter: VoterIndex) -> bool {
+        let state = self.lock_link(voter).get_voter_state(Instant::now());
+        !matches!(state, VoterState::Down | VoterState::Silent)
     }
 
     /// Tells whether a device is distrusted, or has ever been in a dispute.
@@ -340,6 +348,7 @@ impl Client {
                 link.lock()
                     .expire_requests(Instant::now(), self.shared.options.request_timeout);
             }
+            self.update_dormancy();
             self.update_availability();
         }
     }

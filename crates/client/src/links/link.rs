@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::Client;
 use crate::catch_up::table_transfer::TableProgress;
 use crate::error::{ClientError, Result};
+use crate::links::dormancy::LinkDormancy;
 use crate::links::fencing::LinkEpoch;
 use crate::links::inbox::Inbox;
 use crate::links::latency::LatencyEstimator;
@@ -119,6 +120,7 @@ pub(crate) struct LinkState {
     pub table_progress: TableProgress,
     pub faults: FaultRecord,
     pub epoch: LinkEpoch,
+    pub dormancy: LinkDormancy,
 }
 
 /// The evidence against one voter.
@@ -254,7 +256,12 @@ impl Link {
 }
 
 impl LinkState {
+    /// Tells whether the link has a connection, and is not dormant.
     pub fn is_connected(&self) -> bool {
+        self.has_connection() && !self.dormancy.is_dormant
+    }
+
+    pub fn has_connection(&self) -> bool {
         self.sender.is_some()
     }
 
@@ -290,6 +297,7 @@ impl LinkState {
         self.connection_id += 1;
         self.sender = None;
         self.status = None;
+        self.dormancy.status = None;
         self.epoch.answered = None;
         self.silent_since = None;
         self.progressed_at = None;
@@ -339,7 +347,7 @@ impl LinkState {
                 | Request::AcceptStep(_)
                 | Request::VoteClose(_)
         );
-        if is_vote && !self.epoch.is_claimed() {
+        if is_vote && !self.epoch.is_claimed() || !self.can_send(&request) {
             return self.wake(waiter, None);
         }
         let id = self.next_request_id;
@@ -477,7 +485,7 @@ impl Client {
         if !self.list_voters().contains(voter) {
             return Err(ClientError::from(InvalidRequest::UnknownVoter { voter }));
         }
-        while !self.lock_link(voter).is_connected()
+        while !self.lock_link(voter).has_connection()
             && self.shared.started_at.elapsed() < CONNECTION_GRACE_PERIOD
         {
             tokio::time::sleep(Duration::from_millis(5)).await;

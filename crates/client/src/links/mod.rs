@@ -1,5 +1,6 @@
 //! The links to the voters: transport, requests, epochs and health.
 
+pub(crate) mod dormancy;
 pub(crate) mod exchange;
 pub(crate) mod fencing;
 pub(crate) mod health;

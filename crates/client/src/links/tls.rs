@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, SignedEpoch, VoterIndex};
+use lnquorum_protocol::{
+    Cluster, InvalidRequest, MAX_REPORT_BYTES, Request, SignedEpoch, VoterIndex,
+};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{
     ConnectError, Connection, Endpoint, FrameReceiver, FrameSender, Limits, Listener,
@@ -281,6 +283,9 @@ async fn write_requests(mut requests: RequestPacer, sender: FrameSender) {
             while frame.len() < TARGET_FRAME_BYTES
                 && let Some(request) = remaining.peek()
             {
+                if let (_, Request::SetActivation(is_active)) = request {
+                    sender.set_slow_heartbeats(!is_active);
+                }
                 let start = frame.len();
                 borsh::to_writer(&mut frame, request).expect("writing to a vector cannot fail");
                 if frame.len() <= MAX_FRAME_BYTES {

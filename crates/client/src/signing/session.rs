@@ -145,10 +145,14 @@ impl Client {
         self.obtain_table_entries(&subject).await?;
         let subject = Arc::new(subject);
         let deadline = self.compute_deadline();
+        let activate_at = Instant::now() + self.get_activation_delay();
         let mut sessions: FuturesUnordered<BoxFuture<SessionResult>> = FuturesUnordered::new();
         let mut awaited_sets: Vec<Arc<AwaitedSigners>> = Vec::new();
         let mut selection = SignerSelection::new(self.get_signer_count());
         while Instant::now() < deadline {
+            if Instant::now() >= activate_at {
+                self.activate_dormant_voter();
+            }
             let late = awaited_sets
                 .iter()
                 .fold(0, |late, awaited| late | awaited.get().0);

@@ -156,6 +156,9 @@ pub(super) struct InitArgs {
     /// Run this voter without bitcoind, on the watchtowers' blocks. Funds then depend on proof of work.
     #[arg(long, conflicts_with_all = ["ledger_url", "ledger_cookie_file"])]
     light: bool,
+    /// Get almost no traffic while all other voters are healthy. This voter then counts as one failure.
+    #[arg(long)]
+    dormant: bool,
     /// bitcoind's cookie file.
     #[arg(long, value_name = "FILE")]
     ledger_cookie_file: Option<PathBuf>,
@@ -288,6 +291,7 @@ impl InitArgs {
             .map(std::path::absolute)
             .transpose()?;
         let options = InitOptions {
+            is_dormant: self.dormant,
             name: self.name,
             address: self.address.clone(),
             listen: self.listen,
@@ -305,6 +309,13 @@ impl InitArgs {
             "Created {} with public key {}",
             participant.name, participant.identity
         );
+        if self.dormant {
+            println!(
+                "While dormant, {} counts as one of the K-1 failures that the cluster tolerates. \
+                 Only one voter can be dormant.",
+                participant.name
+            );
+        }
         Ok(path)
     }
 
@@ -327,11 +338,11 @@ impl InitArgs {
     /// Refuses options that differ from the configuration of an earlier run, which is never replaced.
     pub fn confirm_resumption(&self) -> anyhow::Result<()> {
         let path = self.dir.join(CONFIG_FILE);
-        let (listen, ledger) = match self.name.is_voter() {
-            true => read_toml(&path).map(|config: VoterConfig| (config.listen, config.ledger)),
-            false => {
-                read_toml(&path).map(|config: CoordinatorConfig| (config.listen, config.ledger))
-            }
+        let (listen, ledger, is_dormant) = match self.name.is_voter() {
+            true => read_toml(&path)
+                .map(|config: VoterConfig| (config.listen, config.ledger, config.dormant)),
+            false => read_toml(&path)
+                .map(|config: CoordinatorConfig| (config.listen, config.ledger, false)),
         }?;
         let cookie_file =
             (self.ledger_cookie_file.as_ref().map(std::path::absolute)).transpose()?;
@@ -342,6 +353,7 @@ impl InitArgs {
                 self.light || self.ledger_url.as_ref() == Some(&ledger.url),
             ),
             ("--light", self.light == ledger.url.is_empty()),
+            ("--dormant", self.dormant == is_dormant),
             (
                 "--ledger-cookie-file",
                 cookie_file.is_none() || cookie_file == ledger.cookie_file,

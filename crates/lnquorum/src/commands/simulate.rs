@@ -30,6 +30,9 @@ pub struct Args {
     /// Runs attacks on the budgets in a fee market, instead of attacks on the protocol.
     #[arg(long, conflicts_with = "workloads")]
     fee_attacks: bool,
+    /// Makes one honest device dormant.
+    #[arg(long)]
+    dormant_voter: bool,
     /// Prints the report as JSON.
     #[arg(long)]
     json: bool,
@@ -49,6 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let sources = LedgerSources {
         has_light_voters: args.light_voters,
         is_pruned: args.pruned,
+        has_dormant_voter: args.dormant_voter,
     };
     let report = run_seeds_with(suite, sources, seeds, thread_count.get());
     if args.json {

@@ -6,6 +6,7 @@ mod admin;
 mod bench;
 mod command;
 mod commands;
+mod dormant_voter;
 mod election;
 mod gateway;
 mod haproxy;

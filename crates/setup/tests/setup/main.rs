@@ -32,6 +32,7 @@ impl Hosts {
 
     fn initialize_participant(&self, name: &str) -> Result<(Participant, PathBuf), SetupError> {
         let options = InitOptions {
+            is_dormant: false,
             name: name.parse().unwrap(),
             address: (name != "device2").then(|| format!("{name}.example:9736")),
             listen: None,

@@ -43,6 +43,8 @@ pub enum DirectedRun {
     },
     /// The data log fills up while the standby is down.
     FullDataLog,
+    /// Device 0 has `dormant = true`.
+    DormantVoter(super::DormancyEvent),
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -94,6 +96,7 @@ impl System {
             DirectedRun::RotationAfterHiddenPaymentRecord => {
                 self.rotate_after_hidden_payment_record().await
             }
+            DirectedRun::DormantVoter(event) => self.execute_dormancy_run(event).await,
             DirectedRun::HtlcAfterStart => {
                 self.nodes.crash_node(0, false);
                 sleep(PROPOSAL_TIME).await;
@@ -147,7 +150,7 @@ impl System {
     }
 
     /// Sends a forward from peer 0 to peer 1.
-    fn send_fixed_forward(&self, amount_sat: u64, resolution: Resolution) -> u64 {
+    pub(super) fn send_fixed_forward(&self, amount_sat: u64, resolution: Resolution) -> u64 {
         let channels = self.list_channels();
         self.send_forward_between([channels[0], channels[1]], amount_sat * 1000, resolution)
     }

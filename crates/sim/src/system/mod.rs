@@ -8,6 +8,7 @@ mod account;
 mod claims;
 mod closing;
 mod directed;
+mod dormancy;
 mod faults;
 mod inputs;
 mod invalid_signature;
@@ -28,6 +29,7 @@ use lnquorum_channel::wire::ChannelId;
 
 use self::account::Account;
 pub use self::directed::DirectedRun;
+pub use self::dormancy::DormancyEvent;
 use self::nodes::Nodes;
 use self::peers::PeerDriver;
 use super::plan::Mode;

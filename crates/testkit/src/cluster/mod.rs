@@ -71,6 +71,8 @@ pub struct ClusterOptions {
     pub has_small_pools: bool,
     /// The voters without bitcoind, which get blocks only while a watchtower runs.
     pub light_voters: Vec<u8>,
+    /// The voter with `dormant = true`.
+    pub dormant_voter: Option<u8>,
     /// With a value, the ledger is pruned and has no `txindex`. The default is `LNQUORUM_RETAINED_BLOCKS`.
     pub retained_block_count: Option<u32>,
 }
@@ -95,6 +97,7 @@ impl ClusterOptions {
             limits_thread_pools: true,
             has_small_pools: true,
             light_voters: Vec::new(),
+            dormant_voter: None,
             retained_block_count: std::env::var("LNQUORUM_RETAINED_BLOCKS")
                 .ok()
                 .and_then(|count| count.parse().ok()),

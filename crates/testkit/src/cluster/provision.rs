@@ -51,6 +51,8 @@ pub(super) fn provision_participants(
                 true => command.arg("--light"),
                 false => command.args(["--ledger-url", ledger_url]),
             };
+            let is_dormant = options.dormant_voter.as_ref().and_then(get_name) == Some(name);
+            command.args(is_dormant.then_some("--dormant"));
             if let Some(address) = address {
                 command.args(["--address", &address, "--listen", &address]);
             }

@@ -29,7 +29,7 @@ impl ClusterKeys {
             .lineage
             .iter()
             .flat_map(|lineage| &lineage.earlier_voters);
-        let manifest = Manifest {
+        let mut manifest = Manifest {
             wallet_key: (carried.find_wallet_key(&old.wallet_key))
                 .ok_or_else(|| ScriptError::from_reason("`plan` lacks the wallet key"))?,
             settings: old.settings.clone(),
@@ -46,6 +46,7 @@ impl ClusterKeys {
             })),
             ..next.cluster.manifest().clone()
         };
+        manifest.roster.checkpoint = old.roster.checkpoint;
         Ok(Self {
             cluster: Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?),
             node: self.node.clone(),

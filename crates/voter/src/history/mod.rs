@@ -4,6 +4,7 @@
 mod requests;
 mod resolution;
 
+pub(crate) use self::requests::list_prunable_ends;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 

@@ -141,7 +141,7 @@ fn prune_histories(
 }
 
 /// Returns the start of the recent entries of each slot that has a whole page of older ones.
-fn list_prunable_ends(service: &Service) -> Vec<(Slot, u64)> {
+pub(crate) fn list_prunable_ends(service: &Service) -> Vec<(Slot, u64)> {
     let Some(recent_count) = service.recent_history_count else {
         return Vec::new();
     };

@@ -128,7 +128,9 @@ impl StatusReport {
     }
 
     fn check_quorum(&self, name: &str, quorum: usize, verdicts: [Verdict; 3]) -> Option<Problem> {
-        let (count, worst) = find_shortage(self.voters.iter(), quorum, VoterRow::is_usable)?;
+        // A coordinator that lacks the quorum activates a dormant voter.
+        let can_vote = |voter: &VoterRow| voter.is_usable() || voter.is_dormant();
+        let (count, worst) = find_shortage(self.voters.iter(), quorum, can_vote)?;
         let verdicts = verdicts.map(|verdict| verdict.min(worst));
         let other_key_count = (self.voters.iter())
             .filter(|voter| voter.has_other_key)

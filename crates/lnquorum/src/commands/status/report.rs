@@ -2,7 +2,7 @@
 
 use lnquorum_client::{HtlcRefusal, VoterHealth, VoterState};
 use lnquorum_protocol::history::HistoryProgress;
-use lnquorum_protocol::{Cluster, FeeReserveUsage, Limits, Settings, WatchtowerPass};
+use lnquorum_protocol::{Cluster, Dormancy, FeeReserveUsage, Limits, Settings, WatchtowerPass};
 use lnquorum_setup::{KeyNames, Name, get_unix_time_s};
 use lnquorum_transport::{ConnectError, ReceiveError};
 use serde::Serialize;
@@ -291,9 +291,10 @@ impl StatusReport {
                 .filter(|_| has_k_answers),
             pending_htlc_count: select(|answer| Some(answer.overview.channels.pending_htlc_count))
                 .filter(|_| has_k_answers),
-            // The minimum, so that no voter can hide a deadline.
+            // The minimum, so that no voter can hide a deadline. A dormant voter's states are old.
             nearest_htlc_expiry: answers
                 .iter()
+                .filter(|answer| answer.status.dormancy != Dormancy::Allowed)
                 .filter_map(|answer| answer.overview.channels.nearest_htlc_expiry)
                 .min(),
             node_channels: node.as_ref().ok().map(|node| node.channels.clone()),
@@ -330,6 +331,9 @@ impl VoterRow {
                 (_, None) => Some(VoterState::Down),
                 (_, Some(status)) if status.freeze.is_some() => Some(VoterState::Frozen),
                 (_, Some(status)) if status.has_lost_state => Some(VoterState::Lost),
+                (_, Some(status)) if status.dormancy == Dormancy::Allowed && !status.is_sealed => {
+                    Some(VoterState::Dormant)
+                }
                 (_, Some(status)) if status.reporters.is_some() => Some(VoterState::Starting),
                 (_, Some(status)) if status.is_sealed => Some(VoterState::Sealed),
                 _ => Some(VoterState::Ready),
@@ -385,13 +389,17 @@ impl VoterRow {
         self.state == Some(VoterState::Starting)
     }
 
+    pub fn is_dormant(&self) -> bool {
+        self.state == Some(VoterState::Dormant)
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.state == Some(VoterState::Sealed)
     }
 
     /// Tells whether the voter serves a watchtower's penalty, which needs no vote.
     pub fn can_punish(&self) -> bool {
-        (self.is_voting() || self.is_sealed()) && self.fault_count == 0
+        (self.is_voting() || self.is_sealed() || self.is_dormant()) && self.fault_count == 0
     }
 
     /// Tells whether the voter counts toward a quorum.

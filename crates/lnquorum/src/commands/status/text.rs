@@ -209,6 +209,11 @@ impl StatusReport {
                     self.close_quorum - 1
                 ));
             }
+            if *state == Some(VoterState::Dormant) {
+                notes.push(format!(
+                    "{name} is dormant, and counts as one failure until a coordinator activates it"
+                ));
+            }
             if state.is_none() {
                 notes.push(format!("{name} dials out, so only the node knows its state; it is not counted as healthy"));
             }

@@ -83,7 +83,7 @@ pub async fn wait_for_ledger_view(control: &ControlClient) {
     .await;
 }
 
-/// Waits until the node counts on every voter, and the node and every voter have read the tip.
+/// Waits until the node counts on every voter, and the node and every active voter have read the tip.
 pub async fn wait_for_all_voters(control: &ControlClient, ledger: &LedgerClient) {
     let height = ledger.mine(0).await.unwrap();
     wait_until(&format!("all voters at height {height}"), async || {
@@ -91,8 +91,9 @@ pub async fn wait_for_all_voters(control: &ControlClient, ledger: &LedgerClient)
         let voters: Vec<VoterHealth> =
             serde_json::from_value(info.health["voters"].clone()).unwrap();
         let are_voters_ready = voters.iter().all(|voter| {
-            matches!(voter.state, VoterState::Ready | VoterState::Slow)
-                && voter.ledger_height == Some(height)
+            voter.state == VoterState::Dormant
+                || matches!(voter.state, VoterState::Ready | VoterState::Slow)
+                    && voter.ledger_height == Some(height)
         });
         (are_voters_ready && info.height == Some(height)).then_some(())
     })

@@ -404,6 +404,7 @@ async fn lowest_min_height_of_an_outpoint_applies() {
 fn seeds_pass_with_light_devices_and_pruned_bitcoinds() {
     for (suite, has_light_voters) in [(Suite::Workload, true), (Suite::Protocol, false)] {
         let sources = LedgerSources {
+            has_dormant_voter: false,
             has_light_voters,
             is_pruned: true,
         };

@@ -63,6 +63,16 @@ async fn light_devices_without_their_indexes_punish_the_oldest_revoked_state() {
         .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_with_a_dormant_device_pays_out_all_funds() {
+    let configure = |options: &mut ClusterOptions| {
+        use_light_devices(options);
+        options.dormant_voter = Some(4);
+    };
+    let test = RecoveryTest::start_with(LIGHT_DEVICES, configure).await;
+    test.recover_funds(|_| {}).await;
+}
+
 /// A device that has lost its state may have revoked any commitment, so its console accepts only one
 /// that the ledger has. The recovery's key is hostile.
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@ The feerate rises from 1 to 200 sat/vB after that maintenance, and the watchtowe
 With --control the maintenance confirms first.
 """
 
+import re
 import signal
 import time
 
@@ -55,8 +56,10 @@ def check_payout(cluster, is_control):
     for index in DEVICE_INDEXES:
         cluster.run_command(f"approval approve --dir device{index} --yes new.proposal")
     cluster.spawn_process("sweep", "recover sweep --dir rescue --plan new.proposal --slot-count 100")
+    # The log line depends on whether the sweep has seen the channel's resolution before the payout.
+    replacement = re.compile("paid the wallet|replaced a payout")
     require_true(
-        retry_until(lambda: "paid the wallet" in cluster.read_log("sweep")[cluster.log_offsets["sweep"] :], 60),
+        retry_until(lambda: replacement.search(cluster.read_log("sweep"), cluster.log_offsets["sweep"]), 60),
         "no replacement",
     )
     set_feerates(cluster, 200)

@@ -58,13 +58,20 @@ pub(crate) fn build_query(shared: &Shared) -> Option<EntryQuery> {
     (!keys.is_empty()).then_some(EntryQuery { block, keys })
 }
 
-/// Keeps the verified `entry` for [`apply_entries`], if its `block` is the current one or the first.
+/// Keeps the verified `entry` for [`apply_entries`], if the view needs it, and its `block` is the
+/// current one or the first.
 pub(crate) fn stage_entry(shared: &Shared, block: BlockId, key: EntryKey, entry: Index) {
     let (mut adoption, state) = (shared.adoption.lock(), shared.state.read());
+    let advances_tip =
+        block.height > state.height && (adoption.is_some() || is_far_behind(shared, &state));
     let is_expected = match key {
-        EntryKey::Accounts => block.height > state.height,
+        EntryKey::Accounts => advances_tip,
         EntryKey::Funding { outpoint, .. } => {
-            state.index.is_root(&outpoint.0) && key == build_key(&state, outpoint.0)
+            state.index.is_root(&outpoint.0)
+                && key == build_key(&state, outpoint.0)
+                && (advances_tip
+                    || (block.height <= state.height
+                        && has_long_search(shared, &state, &outpoint.0)))
         }
     };
     if !is_expected || (adoption.is_none() && !is_usable(shared, &state, block)) {
@@ -119,14 +126,17 @@ fn is_far_behind(shared: &Shared, state: &State) -> bool {
 }
 
 fn iter_long_searches(shared: &Shared, state: &State) -> impl Iterator<Item = OutPoint> {
+    (state.searches.keys().copied())
+        .filter(move |outpoint| has_long_search(shared, state, outpoint))
+}
+
+fn has_long_search(shared: &Shared, state: &State, outpoint: &OutPoint) -> bool {
     let first_readable_height = match shared.light {
         Some(_) => state.height.saturating_sub(MAX_REPLAY_BLOCK_COUNT),
         None => state.prune_height,
     };
-    (state.searches.iter())
-        .filter(|(_, search)| search.stage == SearchStage::Absent)
-        .map(|(outpoint, _)| *outpoint)
-        .filter(move |outpoint| state.get_search_start(outpoint) < first_readable_height)
+    (state.searches.get(outpoint)).is_some_and(|search| search.stage == SearchStage::Absent)
+        && state.get_search_start(outpoint) < first_readable_height
 }
 
 fn select_block(shared: &Shared, state: &State) -> Option<BlockId> {
@@ -174,14 +184,22 @@ fn covers_known_facts(state: &State, staged: &Adoption) -> bool {
 /// Replaces the index with the entries of a later block. Each other root gets a search.
 fn advance_index(shared: &Shared, state: &mut State, mut staged: Adoption) -> bool {
     let (height, hash) = (staged.block.height, staged.block.hash.0);
-    let is_active = shared.light.as_ref().is_some_and(|light| {
-        let mut chain = light.chain.lock();
-        chain.mark_complete(hash);
-        chain.get_block_hash(height) == Some(hash)
-    });
-    let (true, Some(mut index)) = (is_active, staged.entries.remove(&EntryKey::Accounts)) else {
+    let (Some(light), Some(mut index)) =
+        (&shared.light, staged.entries.remove(&EntryKey::Accounts))
+    else {
         return false;
     };
+    let mut chain = light.chain.lock();
+    chain.mark_complete(hash);
+    if chain.get_block_hash(height) != Some(hash) {
+        return false;
+    }
+    // The index can end with orphaned or forged blocks, whose outputs and spends must not be kept.
+    let common_height = (state.hashes.iter().rev().zip((0..=state.height).rev()))
+        .find(|(hash, height)| chain.get_block_hash(*height) == Some(**hash))
+        .map_or(0, |(_, height)| height);
+    drop(chain);
+    state.index.disconnect_blocks_above(common_height);
     // `height` is an upper bound for the skipped spends, and so their depth is never overstated.
     for (outpoint, mut entry) in std::mem::take(&mut state.index.wallet) {
         entry.spend_height.get_or_insert(height);

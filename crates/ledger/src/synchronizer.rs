@@ -139,7 +139,9 @@ impl Synchronizer<'_> {
             let was_fresh = shared.is_fresh(&state);
             let is_checked = light.height_check.lock().pass_at(state.height);
             state.synced_at = matched_at.flatten().filter(|_| is_checked);
-            state.fee_estimate.estimate = light.chain.lock().estimate_feerate();
+            // A source that withholds the bodies of adopted blocks must not select the fallback.
+            let estimate = light.chain.lock().estimate_feerate();
+            state.fee_estimate.estimate = estimate.or(state.fee_estimate.estimate);
             self.has_changes |= !was_fresh && shared.is_fresh(&state);
         } else if shared.is_wallet_known(&state)
             || state.wallet_error.is_some()

@@ -1,6 +1,7 @@
 //! Voters' followers with a watchtower's real relay, on a paused clock. Voters 0 to 2 are light.
 
 mod adoption;
+mod forced_adoption;
 mod forgeries;
 mod mainnet;
 

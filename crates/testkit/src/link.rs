@@ -6,6 +6,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,6 +16,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 const MAX_SEGMENT_BYTES: usize = 64 * 1024;
+/// Those of IPv4 and TCP with timestamps, at an MTU of 1,500 bytes.
+const PACKET_HEADER_BYTES: usize = 52;
+const PACKET_PAYLOAD_BYTES: usize = 1448;
 /// Segments in flight in one direction. When it is reached, the sender sees back-pressure.
 const MAX_QUEUED_SEGMENT_COUNT: usize = 16 * 1024;
 
@@ -39,6 +43,47 @@ pub struct Partition {
     pub from_target: bool,
 }
 
+/// One host's access to the network, which its links share.
+#[derive(Debug, Default)]
+pub struct Uplink {
+    /// The rate of each direction; `None` is unlimited.
+    bits_per_s: Option<f64>,
+    /// When each direction has sent all earlier segments.
+    idle_times: Mutex<[Option<Instant>; 2]>,
+    byte_count: AtomicU64,
+}
+
+impl Uplink {
+    /// Creates an uplink with `bits_per_s` in each direction.
+    pub fn new(bits_per_s: Option<f64>) -> Self {
+        Self {
+            bits_per_s,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the bytes of both directions, with an estimate of the TCP and IP headers.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count.load(Ordering::Relaxed)
+    }
+
+    /// Counts a segment of `length` bytes, and waits until it is sent.
+    fn transmit(&self, direction: usize, length: usize) {
+        let header_bytes = length.div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_HEADER_BYTES;
+        // Each packet is acknowledged by one without a payload.
+        (self.byte_count).fetch_add((length + 2 * header_bytes) as u64, Ordering::Relaxed);
+        if let Some(bits_per_s) = self.bits_per_s {
+            let duration =
+                Duration::from_secs_f64(8.0 * (length + header_bytes) as f64 / bits_per_s);
+            let (now, mut idle_times) = (Instant::now(), self.idle_times.lock());
+            let sent_at = idle_times[direction].map_or(now, |time| time.max(now)) + duration;
+            idle_times[direction] = Some(sent_at);
+            drop(idle_times);
+            thread::sleep(sent_at - now);
+        }
+    }
+}
+
 /// Tells whether a partition affects one direction.
 type CutCheck = fn(Partition) -> bool;
 
@@ -51,6 +96,16 @@ pub struct ShapedLink {
 impl ShapedLink {
     /// Starts relaying to `target`. `seed` determines the jitter.
     pub fn start(target: SocketAddr, conditions: LinkConditions, seed: u64) -> io::Result<Self> {
+        Self::start_on_uplink(target, conditions, seed, Arc::default())
+    }
+
+    /// Like [`Self::start`], for a link whose bytes pass through `uplink`.
+    pub fn start_on_uplink(
+        target: SocketAddr,
+        conditions: LinkConditions,
+        seed: u64,
+        uplink: Arc<Uplink>,
+    ) -> io::Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let address = listener.local_addr()?;
         let shared = Arc::new(Shared {
@@ -60,7 +115,9 @@ impl ShapedLink {
                 rng: SmallRng::seed_from_u64(seed),
                 is_stopped: false,
                 sockets: Vec::new(),
+                dialer_sockets: Vec::new(),
             }),
+            uplink,
             changed: Condvar::new(),
         });
         let accept_shared = Arc::clone(&shared);
@@ -77,6 +134,17 @@ impl ShapedLink {
     pub fn set_conditions(&self, conditions: LinkConditions) {
         self.shared.state.lock().conditions = conditions;
         self.shared.changed.notify_all();
+    }
+
+    /// Acts as if the dialer had got another address: its connections end, the target is not told, and
+    /// the next connection comes from another port.
+    pub fn change_dialer_address(&self) {
+        for (socket, is_abandoned) in std::mem::take(&mut self.shared.state.lock().dialer_sockets) {
+            is_abandoned.store(true, Ordering::SeqCst);
+            if let Some(socket) = socket.upgrade() {
+                let _ = socket.shutdown(Shutdown::Both);
+            }
+        }
     }
 
     /// Replaces the partition. A new connection needs both directions.
@@ -103,6 +171,7 @@ impl Drop for ShapedLink {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
+    uplink: Arc<Uplink>,
 }
 
 struct State {
@@ -111,6 +180,8 @@ struct State {
     rng: SmallRng,
     is_stopped: bool,
     sockets: Vec<std::sync::Weak<TcpStream>>,
+    /// Each with the flag that makes its connection silent.
+    dialer_sockets: Vec<(std::sync::Weak<TcpStream>, Arc<AtomicBool>)>,
 }
 
 impl Shared {
@@ -180,23 +251,44 @@ fn relay_connection(client: TcpStream, target: SocketAddr, shared: &Arc<Shared>)
         (&client, &server, |partition| partition.to_target),
         (&server, &client, |partition| partition.from_target),
     ];
-    for (source, destination, is_cut) in directions {
+    let is_abandoned = Arc::<AtomicBool>::default();
+    {
+        let sockets = &mut shared.state.lock().dialer_sockets;
+        sockets.retain(|(socket, _)| socket.strong_count() > 0);
+        sockets.push((Arc::downgrade(&client), is_abandoned.clone()));
+    }
+    for (direction, (source, destination, is_cut)) in directions.into_iter().enumerate() {
         let (sender, receiver) = sync_channel(MAX_QUEUED_SEGMENT_COUNT);
         let (source, reader_shared) = (Arc::clone(source), Arc::clone(shared));
-        spawn_thread(move || read_segments(&source, &sender, &reader_shared))?;
+        let is_abandoned = is_abandoned.clone();
+        spawn_thread(move || {
+            read_segments(&source, &sender, &reader_shared, direction, &is_abandoned)
+        })?;
         let (destination, writer_shared) = (Arc::clone(destination), Arc::clone(shared));
         spawn_thread(move || deliver_segments(&receiver, &destination, &writer_shared, is_cut))?;
     }
     Ok(())
 }
 
-fn read_segments(mut source: &TcpStream, sender: &SyncSender<Segment>, shared: &Shared) {
+fn read_segments(
+    mut source: &TcpStream,
+    sender: &SyncSender<Segment>,
+    shared: &Shared,
+    direction: usize,
+    is_abandoned: &AtomicBool,
+) {
     let mut buffer = vec![0; MAX_SEGMENT_BYTES];
     loop {
         let length = match source.read(&mut buffer) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
             result => result.unwrap_or(0),
         };
+        if is_abandoned.load(Ordering::SeqCst) {
+            // The target's socket stays open until the target gives up.
+            let _ = io::copy(&mut source, &mut io::sink());
+            return;
+        }
+        shared.uplink.transmit(direction, length);
         let segment = Segment {
             deliver_at: Instant::now() + shared.draw_one_way_delay(),
             bytes: buffer[..length].to_vec(),
@@ -218,10 +310,10 @@ fn deliver_segments(
         thread::sleep(segment.deliver_at.saturating_duration_since(Instant::now()));
         shared.wait_until_connected(is_cut);
         if segment.bytes.is_empty() || destination.write_all(&segment.bytes).is_err() {
-            break;
+            let _ = destination.shutdown(Shutdown::Both);
+            return;
         }
     }
-    let _ = destination.shutdown(Shutdown::Both);
 }
 
 #[cfg(test)]
@@ -276,6 +368,32 @@ mod tests {
         client.set_read_timeout(None).unwrap();
         client.read_exact(&mut received).unwrap();
         assert_eq!(received, [7]);
+    }
+
+    #[test]
+    fn address_change_ends_only_the_dialers_side_and_bytes_are_counted() {
+        let (listener, uplink) = (
+            TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(),
+            Arc::<Uplink>::default(),
+        );
+        let target = listener.local_addr().unwrap();
+        let link =
+            ShapedLink::start_on_uplink(target, LinkConditions::default(), 1, uplink.clone())
+                .unwrap();
+        let mut client = TcpStream::connect(link.get_address()).unwrap();
+        client.write_all(&[7]).unwrap();
+        let (mut server, _) = listener.accept().unwrap();
+        server.read_exact(&mut [0]).unwrap();
+        link.change_dialer_address();
+        assert_eq!(client.read(&mut [0]).unwrap_or(0), 0);
+        server
+            .set_read_timeout(Some(Duration::from_millis(50)))
+            .unwrap();
+        assert_eq!(
+            server.read(&mut [0]).unwrap_err().kind(),
+            io::ErrorKind::WouldBlock
+        );
+        assert_eq!(uplink.get_byte_count(), 105);
     }
 
     #[test]

@@ -14,8 +14,8 @@ use lnquorum_protocol::history::{
     HistoryRange, HistoryRequest, HistoryResponse, MAX_CHUNK_ENTRY_COUNT,
 };
 use lnquorum_protocol::{
-    CertifiedState, Missing, REPORT_SLOT_COUNT, Refusal, ReportRequest, Request, Response, Slot,
-    SlotReport, VoterIndex,
+    CertifiedState, Dormancy, Missing, REPORT_SLOT_COUNT, Refusal, ReportRequest, Request,
+    Response, Slot, SlotReport, VoterIndex,
 };
 use rayon::prelude::*;
 
@@ -52,6 +52,7 @@ pub struct ChannelQuery<'a> {
 /// How far one voter has caught up.
 #[derive(Debug, Default, PartialEq)]
 struct Progress {
+    is_dormant: bool,
     is_voting: bool,
     step_count: u64,
     missing_secret_count: u64,
@@ -60,16 +61,18 @@ struct Progress {
 impl RecordReader {
     /// Wraps a client that has no log.
     pub fn new(client: Client) -> Self {
+        client.disable_dormancy();
         Self { client }
     }
 
-    /// Waits until no voter is starting, lagging or missing secrets, or until none has made
+    /// Waits until no voter but a dormant one is starting, lagging or missing secrets, or until none has made
     /// progress for `idle_timeout`. Returns whether all have caught up.
     pub async fn wait_for_catch_up(&self, idle_timeout: Duration) -> Result<bool, RecordError> {
         let (mut previous, mut changed_at) = (Vec::new(), Instant::now());
         while changed_at.elapsed() < idle_timeout {
             let progress =
                 try_join_all(self.list_voters().map(|voter| self.read_progress(voter))).await?;
+            let progress = Vec::from_iter(progress.into_iter().filter(|voter| !voter.is_dormant));
             if progress.iter().all(|voter| {
                 voter.is_voting
                     && voter.step_count == progress[0].step_count
@@ -163,6 +166,7 @@ impl RecordReader {
                     Response::Status(status),
                     Response::History(HistoryResponse::Progress(history)),
                 ) => Progress {
+                    is_dormant: status.dormancy != Dormancy::Disabled,
                     is_voting: status.reporters.is_none(),
                     step_count: status.step_count,
                     missing_secret_count: history.missing_count,

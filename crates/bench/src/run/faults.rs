@@ -78,14 +78,15 @@ impl VoterFaults {
 }
 
 /// Lists the intervals, in seconds, in which the node is down or more than `tolerated_count` of
-/// `voter_count` voters are faulty.
+/// `voter_count` voters are faulty. A dormant voter always counts as faulty.
 pub fn list_outages(
     workload: &Workload,
     voter_count: u8,
     tolerated_count: usize,
 ) -> Vec<(f64, f64)> {
     let mut is_active = vec![false; workload.faults.len()];
-    let mut outages = Vec::new();
+    let (mut outages, dormant_voters) =
+        (Vec::new(), workload.list_voters(|profile| profile.dormant));
     for pair in list_transitions(workload).windows(2) {
         is_active[pair[0].fault_index] = pair[0].is_start;
         let active = || {
@@ -98,6 +99,7 @@ pub fn list_outages(
         };
         let is_faulty = |voter: &u8| {
             VoterFaults::combine(active(), *voter, workload.device_count) != VoterFaults::default()
+                || dormant_voters.contains(voter)
         };
         if active().any(|kind| matches!(kind, FaultKind::NodeRestart | FaultKind::NodeFault(_)))
             || (0..voter_count).filter(is_faulty).count() > tolerated_count

@@ -224,7 +224,7 @@ pub async fn run_benchmark(
 
     setup.start_fee_spike().await?;
     let work_before = evidence::count_work(&session);
-    let usage_before = target.testbed.read_usage().await?;
+    let (usage_before, usage_start) = (target.testbed.read_usage().await?, Instant::now());
     let monitor = ChainMonitor::new(
         target.ledger.clone(),
         wallet_script.clone(),
@@ -251,7 +251,7 @@ pub async fn run_benchmark(
         start,
     };
     let reconnect_times = load.run().await?;
-    let usage_after = target.testbed.read_usage().await?;
+    let (usage_after, usage_duration) = (target.testbed.read_usage().await?, usage_start.elapsed());
     // Written again after the check, which can fail or be interrupted.
     let directory = &options.output_directory;
     let arrivals = session.generator.get_history().list_arrivals();
@@ -359,7 +359,12 @@ pub async fn run_benchmark(
     report.add_arrivals(&arrivals);
     report.add_forwards(evidence.history.list_forward_latencies(), elapsed_s);
     report.burst = BurstRecovery::measure(&evidence.history, &workload.traffic.bursts, start);
-    report.add_usage(&usage_before, &usage_after, workload.device_count);
+    report.add_usage(
+        &usage_before,
+        &usage_after,
+        usage_duration,
+        workload.device_count,
+    );
     report.add_findings(check_history(&evidence));
     if matches!(options.target, TargetOptions::Local { .. }) {
         progress("Auditing every device's outputs.");

@@ -82,6 +82,10 @@ pub struct ProcessReport {
     /// During the load, over the arrivals of completed forwards; `None` if there were none.
     pub cpu_us_per_arrival: Option<f64>,
     pub write_bytes_per_arrival: Option<f64>,
+    /// At the rate of the load.
+    pub written_mb_per_day: Option<f64>,
+    /// Likewise, on a voter's shaped links.
+    pub traffic_mb_per_day: Option<f64>,
     /// Since the process started, set-up included.
     pub peak_rss_mib: f64,
 }
@@ -115,11 +119,12 @@ impl Report {
         self.forward_latency_ms = Latency::from_durations(latencies);
     }
 
-    /// Requires `update_count` and `completed_forward_count` to be set.
+    /// Requires `update_count` and `completed_forward_count` to be set. `duration` separates `before` from `after`.
     pub(super) fn add_usage(
         &mut self,
         before: &BTreeMap<Process, (String, ResourceUsage)>,
         after: &BTreeMap<Process, (String, ResourceUsage)>,
+        duration: Duration,
         device_count: u8,
     ) {
         let select_max = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(f64::max);
@@ -134,7 +139,13 @@ impl Report {
             let cpu_us = usage.cpu_time.saturating_sub(earlier.cpu_time).as_micros() as f64;
             let write_bytes = (usage.write_bytes)
                 .map(|bytes| bytes.saturating_sub(earlier.write_bytes.unwrap_or(0)));
+            let traffic_bytes = (usage.traffic_bytes)
+                .map(|bytes| bytes.saturating_sub(earlier.traffic_bytes.unwrap_or(0)));
+            let to_mb_per_day =
+                |bytes: u64| (bytes as f64 / 1e6 * 86_400.0 / duration.as_secs_f64()).round();
             let report = ProcessReport {
+                written_mb_per_day: write_bytes.map(to_mb_per_day),
+                traffic_mb_per_day: traffic_bytes.map(to_mb_per_day),
                 cpu_us_per_update: divide(cpu_us, self.update_count),
                 cpu_us_per_arrival: divide(cpu_us, arrival_count),
                 write_bytes_per_arrival: write_bytes
@@ -340,6 +351,7 @@ mod tests {
                 let usage = ResourceUsage {
                     cpu_time: Duration::from_millis(8 * weight * factor),
                     peak_rss_kib: 0,
+                    traffic_bytes: Some(1000 * factor),
                     write_bytes: Some(80 * weight * factor),
                 };
                 (process, (weight.to_string(), usage))
@@ -348,7 +360,8 @@ mod tests {
         };
         let mut report = Report::default();
         report.add_forwards(vec![Duration::from_millis(5); 2], 4.0);
-        report.add_usage(&build_usage(1), &build_usage(2), 1);
+        report.add_usage(&build_usage(1), &build_usage(2), Duration::from_secs(4), 1);
+        assert_eq!(report.processes["1"].traffic_mb_per_day, Some(22.0));
         assert_eq!(report.completed_per_s, 2.0);
         assert_eq!(report.device_cpu_us_per_arrival, Some(1000.0));
         assert_eq!(report.node_cpu_us_per_arrival, Some(3000.0));

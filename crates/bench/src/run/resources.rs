@@ -10,6 +10,8 @@ pub struct ResourceUsage {
     pub peak_rss_kib: u64,
     /// Bytes sent to the disk, in whole pages; `None` if the kernel does not count them.
     pub write_bytes: Option<u64>,
+    /// Bytes on a voter's shaped links, in both directions.
+    pub traffic_bytes: Option<u64>,
 }
 
 impl ResourceUsage {
@@ -29,6 +31,7 @@ impl ResourceUsage {
             .lines()
             .find_map(|line| line.strip_prefix("write_bytes:"));
         Some(Self {
+            traffic_bytes: None,
             write_bytes: write_bytes.and_then(|text| text.trim().parse().ok()),
             cpu_time: Duration::from_secs(tick_count)
                 / rustix::param::clock_ticks_per_second() as u32,
@@ -39,6 +42,7 @@ impl ResourceUsage {
     /// Returns the usage of `self` followed by `successor`.
     pub fn add_successor(self, successor: Self) -> Self {
         Self {
+            traffic_bytes: None,
             cpu_time: self.cpu_time + successor.cpu_time,
             peak_rss_kib: self.peak_rss_kib.max(successor.peak_rss_kib),
             write_bytes: (self.write_bytes.into_iter().chain(successor.write_bytes))

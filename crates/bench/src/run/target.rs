@@ -84,7 +84,9 @@ impl Target {
                     limits: required_limits.policy.clone(),
                     // The set-up deposits it, as on a deployed cluster.
                     funds_fee_reserve: false,
-                    light_voters: workload.list_light_voters(),
+                    light_voters: workload.list_voters(|profile| profile.light),
+                    dormant_voter: workload.list_voters(|profile| profile.dormant).pop(),
+                    dial_out_voters: workload.list_voters(|profile| profile.dials_out),
                     ..ClusterOptions::for_deployment(executable, &directory)
                 };
                 let (workload, node_limits) = (workload.clone(), required_limits.node);
@@ -110,7 +112,10 @@ impl Target {
                 (node_directory, operator_directory, None)
             }
         };
-        let operator = CoordinatorDirectory::load(&operator_directory)?;
+        let mut operator = CoordinatorDirectory::load(&operator_directory)?;
+        if let Some(testbed) = &testbed {
+            testbed.configure_checker(&mut operator);
+        }
         let threshold = operator.manifest.roster.threshold;
         if (threshold.k(), threshold.n()) != (workload.threshold, workload.device_count) {
             return Err(BenchError::Unsupported(format!(
@@ -221,12 +226,15 @@ impl TestbedHandle {
         .await
     }
 
-    /// Fails as soon as a process ends that no fault has killed.
+    /// Fails as soon as a process ends that no fault has killed. It also changes the voters' addresses.
     pub async fn supervise_processes(self) -> Result<(), BenchError> {
         loop {
             tokio::time::sleep(Duration::from_millis(250)).await;
-            self.call(|testbed| testbed.cluster.check_processes())
-                .await?;
+            self.call(|testbed| {
+                testbed.change_due_addresses();
+                testbed.cluster.check_processes()
+            })
+            .await?;
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lnquorum_crypto::PublicIdentity;
@@ -18,7 +19,7 @@ use lnquorum_testkit::cluster::{
     ClusterError, ClusterOptions, LocalCluster, LocalRotation, Process, ReservedPort, Standby,
 };
 use lnquorum_testkit::faulty_voter::write_behavior_file;
-use lnquorum_testkit::link::{LinkConditions, ShapedLink};
+use lnquorum_testkit::link::{LinkConditions, ShapedLink, Uplink};
 
 const BEHAVIOR_FILE: &str = "behavior";
 
@@ -30,6 +31,8 @@ pub struct Testbed {
     /// What killed incarnations of each process consumed.
     past_usage: BTreeMap<Process, ResourceUsage>,
     peers_port: ReservedPort,
+    /// Where the voters that dial out reach the history check.
+    checker_port: ReservedPort,
     /// Present if the workload has a `failover` or a `node_fault`.
     pub standby: Option<Standby>,
     /// Present if it has a `node_fault`.
@@ -45,7 +48,10 @@ pub struct Testbed {
 struct VoterHarness {
     profile: VoterProfile,
     /// One for each host of a [`HostPair`], or else at most one. Without any, the node dials directly.
+    /// A voter that dials out has one for each coordinator.
     links: Vec<ShapedLink>,
+    uplink: Arc<Uplink>,
+    address_changed_at: Instant,
     faults: VoterFaults,
     /// The indexes of the faults that ended when the voter was replaced.
     ended_faults: Vec<usize>,
@@ -73,6 +79,7 @@ impl Testbed {
             is_active: vec![false; workload.faults.len()],
             past_usage: BTreeMap::new(),
             peers_port: ReservedPort::reserve()?,
+            checker_port: ReservedPort::reserve()?,
             standby: None,
             host_pair: None,
             faulty_host: 0,
@@ -119,6 +126,24 @@ impl Testbed {
     /// Returns the address of the peers' control socket.
     pub fn get_peers_address(&self) -> SocketAddr {
         self.peers_port.address()
+    }
+
+    /// Makes a client with the running watchtower's `directory` listen on a port of its own.
+    pub fn configure_checker(&self, directory: &mut CoordinatorDirectory) {
+        if let Some(address) = &mut directory.config.listen {
+            *address = self.checker_port.address();
+        }
+    }
+
+    /// Changes the address of each voter whose `address_change_s` has passed.
+    pub fn change_due_addresses(&mut self) {
+        for voter in &mut self.voters {
+            let age_s = voter.address_changed_at.elapsed().as_secs_f64();
+            if (voter.profile.address_change_s).is_some_and(|interval_s| age_s >= interval_s) {
+                voter.address_changed_at = Instant::now();
+                (voter.links.iter()).for_each(ShapedLink::change_dialer_address);
+            }
+        }
     }
 
     /// Starts a standby that waits for a `node_fault`, and copies the disks of the voters that will be
@@ -195,7 +220,8 @@ impl Testbed {
             }
             if !faults.is_down {
                 self.cluster.start(process)?;
-                if previous.is_down {
+                // A dormant voter catches up only if it is activated.
+                if previous.is_down && !harness.profile.dormant {
                     let keys = KeyFile::load(&self.cluster.get_directory(process))?;
                     launched_voters.push((
                         voter,
@@ -211,7 +237,8 @@ impl Testbed {
             }
         }
         if let Some(started_at) = rotation_start {
-            let directory = self.cluster.wait_for_update_quorum()?;
+            let mut directory = self.cluster.wait_for_update_quorum()?;
+            self.configure_checker(&mut directory);
             let earlier = self
                 .rotation
                 .take()
@@ -272,6 +299,13 @@ impl Testbed {
             let total = usage.entry(process).or_default();
             *total = total.add_successor(self.read_current_usage(process));
         }
+        for (voter, harness) in (0..).zip(&self.voters) {
+            usage
+                .entry(Process::Voter(voter))
+                .or_default()
+                .traffic_bytes =
+                (!harness.links.is_empty()).then(|| harness.uplink.get_byte_count());
+        }
         usage
     }
 
@@ -304,18 +338,29 @@ impl Testbed {
         let conditions = build_conditions(&profile, &faults);
         let is_link_fault =
             |kind: &FaultKind| matches!(kind, FaultKind::Slow { .. } | FaultKind::Partition(_));
-        let is_shaped =
-            conditions != LinkConditions::default() || self.has_fault(voter, is_link_fault);
+        let is_shaped = conditions != LinkConditions::default()
+            || profile.mbit_per_s.is_some()
+            || self.has_fault(voter, is_link_fault);
         let link_count = if self.workload.has_node_fault() {
             HOSTS.len()
         } else {
             is_shaped.into()
         };
         let seed = self.workload.seed.wrapping_add(voter.into());
-        let address = self.cluster.get_voter_address(voter);
-        let links = (0..link_count).map(|_| ShapedLink::start(address, conditions, seed));
+        let uplink = Arc::new(Uplink::new(profile.mbit_per_s.map(|rate| rate * 1e6)));
+        let targets = match profile.dials_out {
+            true => Vec::from_iter(self.cluster.list_coordinator_addresses().into_values()),
+            false => vec![self.cluster.get_voter_address(voter); link_count],
+        };
+        let links = (targets.into_iter())
+            .map(|target| ShapedLink::start_on_uplink(target, conditions, seed, uplink.clone()));
         let links = links.collect::<Result<Vec<_>, _>>()?;
-        if let Some(link) = links.first() {
+        if profile.dials_out {
+            let addresses =
+                (links.iter().map(ShapedLink::get_address)).chain([self.checker_port.address()]);
+            let dial = addresses.map(|address| address.to_string()).collect();
+            (self.cluster).edit_voter_config(voter, |config| config.dial = dial)?;
+        } else if let Some(link) = links.first() {
             self.cluster.set_dial_address(voter, link.get_address())?;
         }
         let mut arguments = vec![
@@ -336,6 +381,8 @@ impl Testbed {
         Ok(VoterHarness {
             profile,
             links,
+            uplink,
+            address_changed_at: Instant::now(),
             faults,
             ended_faults: Vec::new(),
         })

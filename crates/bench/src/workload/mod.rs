@@ -167,6 +167,16 @@ pub struct VoterProfile {
     /// Whether the voter has no bitcoind.
     #[serde(default)]
     pub light: bool,
+    /// Whether it gets almost no traffic while all others are healthy.
+    #[serde(default)]
+    pub dormant: bool,
+    /// Whether it dials the node, the watchtowers and the history check.
+    #[serde(default)]
+    pub dials_out: bool,
+    /// The time between two changes of its address. It requires `dials_out`.
+    pub address_change_s: Option<f64>,
+    /// The rate of each direction, which its shaped links share.
+    pub mbit_per_s: Option<f64>,
 }
 
 fn get_default_htlc_sat() -> u64 {
@@ -231,18 +241,21 @@ impl Workload {
             .map(|index| self.get_device_profile(index))
             .collect();
         devices.sort_by(|a, b| get_mean_vote_ms(a).total_cmp(&get_mean_vote_ms(b)));
+        let device = devices[usize::from(self.threshold) - 1];
         VoterProfile {
             index,
-            light: false,
-            ..devices[usize::from(self.threshold) - 1]
+            round_trip_ms: device.round_trip_ms,
+            jitter_ms: device.jitter_ms,
+            fsync_ms: device.fsync_ms,
+            ..VoterProfile::default()
         }
     }
 
-    /// Returns the indexes of the light voters, where the witnesses follow the devices.
-    pub fn list_light_voters(&self) -> Vec<u8> {
+    /// Returns the indexes of the voters whose table `is_selected`, where the witnesses follow the devices.
+    pub fn list_voters(&self, is_selected: fn(&VoterProfile) -> bool) -> Vec<u8> {
         let list_indexes = |profiles: &[VoterProfile], offset: u8| {
-            let light = profiles.iter().filter(|profile| profile.light);
-            Vec::from_iter(light.map(|profile| profile.index.saturating_add(offset)))
+            let selected = profiles.iter().filter(|profile| is_selected(profile));
+            Vec::from_iter(selected.map(|profile| profile.index.saturating_add(offset)))
         };
         [
             list_indexes(&self.devices, 0),
@@ -275,6 +288,13 @@ impl Workload {
         self.traffic.validate_values()?;
         validate_profiles("devices", &self.devices, self.device_count - 1)?;
         validate_profiles("witnesses", &self.witnesses, u8::MAX)?;
+        let dormant_count = self.list_voters(|profile| profile.dormant).len();
+        check_range("the number of dormant voters", dormant_count, 0, 1)?;
+        let has_standby = self.has_node_fault()
+            || (self.faults.iter()).any(|fault| fault.kind == FaultKind::Failover);
+        if has_standby && !self.list_voters(|profile| profile.dials_out).is_empty() {
+            return Err("a workload with dials_out can have no failover or node_fault".into());
+        }
         for (index, fault) in self.faults.iter().enumerate() {
             fault
                 .validate_values(self)
@@ -381,6 +401,15 @@ fn validate_profiles(table: &str, profiles: &[VoterProfile], max_index: u8) -> R
         )?;
         check_range(&key("jitter_ms"), profile.jitter_ms, 0.0, MAX_DELAY_MS)?;
         check_range(&key("fsync_ms"), profile.fsync_ms, 0.0, MAX_DELAY_MS)?;
+        if let Some(mbit_per_s) = profile.mbit_per_s {
+            check_range(&key("mbit_per_s"), mbit_per_s, 0.1, 100_000.0)?;
+        }
+        if let Some(interval_s) = profile.address_change_s {
+            check_range(&key("address_change_s"), interval_s, 1.0, MAX_TIME_S)?;
+            if !profile.dials_out {
+                return Err(format!("{} requires dials_out", key("address_change_s")));
+            }
+        }
     }
     Ok(())
 }

@@ -69,6 +69,14 @@ fn slow_and_crashed_voters_refuse_nothing() {
 }
 
 #[test]
+fn dormant_voter_that_dials_out_from_changing_addresses_passes_the_history_check() {
+    let settings = "devices = [{ index = 4, light = true, dormant = true, dials_out = true, address_change_s = 5 }]\n\
+        faults = [{ at_s = 0.5, duration_s = 2, kind = 'crash', devices = [0, 1] }]";
+    let report = run_passing_bench(&format!("{THREE_OF_FIVE}{settings}"), &[]);
+    assert!(report["processes"]["device4"]["traffic_mb_per_day"].is_number());
+}
+
+#[test]
 fn lost_quorum_and_reconnections_fail_no_channel() {
     let faults = "faults = [{ at_s = 0.3, duration_s = 0.5, kind = 'partition', devices = [0] },\
         { at_s = 1, duration_s = 0.3, kind = 'pause', devices = [1] },\

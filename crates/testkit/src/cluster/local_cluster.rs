@@ -39,6 +39,8 @@ pub struct LocalCluster {
     /// The port on which each process accepts connections; for the node, its control port.
     ports: BTreeMap<Process, ReservedPort>,
     peer_port: ReservedPort,
+    /// Where the voters that dial out connect, if there are any.
+    coordinator_ports: BTreeMap<Name, ReservedPort>,
     arguments: BTreeMap<Process, Vec<OsString>>,
     pass_reporter: Option<PassReporter>,
     _lock: File,
@@ -63,7 +65,14 @@ impl LocalCluster {
         {
             ports.insert(process, ReservedPort::reserve()?);
         }
+        let mut coordinator_ports = BTreeMap::new();
+        if !options.dial_out_voters.is_empty() {
+            for name in [Name::Node, Name::Watchtower(0), Name::Watchtower(1)] {
+                coordinator_ports.insert(name, ReservedPort::reserve()?);
+            }
+        }
         let cluster = Self {
+            coordinator_ports,
             _lock: claim_directory(&options.directory)?,
             children: BTreeMap::new(),
             options,
@@ -82,7 +91,15 @@ impl LocalCluster {
                 )
             })
             .collect();
-        provision_participants(&cluster.options, &voters, &cluster.get_ledger_config().url)?;
+        let (addresses, ledger) = (
+            cluster.list_coordinator_addresses(),
+            cluster.get_ledger_config(),
+        );
+        provision_participants(&cluster.options, &voters, &addresses, &ledger.url)?;
+        for &voter in &cluster.options.dial_out_voters {
+            let address = cluster.get_voter_address(voter);
+            cluster.edit_voter_config(voter, |config| config.listen = Some(address))?;
+        }
         cluster.edit_coordinator_config(Name::Node, |config| {
             config.node = Some(cluster.get_node_config());
         })?;
@@ -281,6 +298,13 @@ impl LocalCluster {
                 .voters
                 .insert(self.get_voter_name(voter), address.to_string());
         })
+    }
+
+    /// Lists the addresses that [`ClusterOptions::dial_out_voters`] dial.
+    pub fn list_coordinator_addresses(&self) -> BTreeMap<Name, SocketAddr> {
+        (self.coordinator_ports.iter())
+            .map(|(name, port)| (*name, port.address()))
+            .collect()
     }
 
     /// Changes a coordinator's `config.toml`.

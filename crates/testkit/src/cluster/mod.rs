@@ -73,6 +73,8 @@ pub struct ClusterOptions {
     pub light_voters: Vec<u8>,
     /// The voter with `dormant = true`.
     pub dormant_voter: Option<u8>,
+    /// The voters that dial the node and the watchtowers. They also listen, but no coordinator has that address.
+    pub dial_out_voters: Vec<u8>,
     /// With a value, the ledger is pruned and has no `txindex`. The default is `LNQUORUM_RETAINED_BLOCKS`.
     pub retained_block_count: Option<u32>,
 }
@@ -98,6 +100,7 @@ impl ClusterOptions {
             has_small_pools: true,
             light_voters: Vec::new(),
             dormant_voter: None,
+            dial_out_voters: Vec::new(),
             retained_block_count: std::env::var("LNQUORUM_RETAINED_BLOCKS")
                 .ok()
                 .and_then(|count| count.parse().ok()),

@@ -1,6 +1,7 @@
 //! Set-up of a local cluster, with the commands that an operator runs on real hosts.
 //! Each command is a process of its own, which opens one participant's directory.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::process::Command;
 
@@ -22,6 +23,7 @@ pub(super) const COORDINATORS: [Name; 4] = [
 pub(super) fn provision_participants(
     options: &ClusterOptions,
     voters: &[(Name, SocketAddr)],
+    coordinator_addresses: &BTreeMap<Name, SocketAddr>,
     ledger_url: &str,
 ) -> Result<(), ClusterError> {
     let exchange = options.directory.join(EXCHANGE_DIRECTORY);
@@ -36,10 +38,15 @@ pub(super) fn provision_participants(
         command
     };
 
-    let addresses = voters
-        .iter()
-        .map(|&(name, address)| (name, Some(address.to_string())));
-    let participants = addresses.chain(COORDINATORS.map(|name| (name, None)));
+    let addresses = (0..).zip(voters).map(|(voter, &(name, address))| {
+        (
+            name,
+            (!options.dial_out_voters.contains(&voter)).then_some(address),
+        )
+    });
+    let participants = (addresses
+        .chain(COORDINATORS.map(|name| (name, coordinator_addresses.get(&name).copied()))))
+    .map(|(name, address)| (name, address.map(|address| address.to_string())));
     run_commands(
         options,
         participants.map(|(name, address)| {

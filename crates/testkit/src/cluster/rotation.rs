@@ -5,7 +5,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use lnquorum_protocol::{Cluster, Request, Response, VoterIndex};
-use lnquorum_setup::{CoordinatorDirectory, MANIFEST_FILE, ManifestFile, Name, RosterFile};
+use lnquorum_setup::{
+    CONFIG_FILE, CoordinatorDirectory, MANIFEST_FILE, ManifestFile, Name, RosterFile,
+};
 
 use super::child::POLL_INTERVAL;
 use super::directory::EXCHANGE_DIRECTORY;
@@ -85,9 +87,13 @@ impl LocalRotation {
                 true => "--light".into(),
                 false => format!("--ledger-url {url}"),
             };
-            let arguments = format!(
-                "setup init --name {name} --address {address} --listen {address} {source} --no-passphrase"
-            );
+            let mut arguments = format!("setup init --name {name} {source} --no-passphrase");
+            if !cluster.options.dial_out_voters.contains(&voter) {
+                arguments += &format!(" --address {address} --listen {address}");
+            }
+            if cluster.options.dormant_voter == Some(voter) {
+                arguments += " --dormant";
+            }
             commands.push(rotation.build_command(&arguments, name));
         }
         run_commands(&rotation.options, commands)?;
@@ -105,6 +111,15 @@ impl LocalRotation {
             command
         });
         run_commands(&rotation.options, commands)?;
+        // A replacement dials the same addresses, which can be those of proxies.
+        for &voter in
+            (replaced.iter()).filter(|voter| cluster.options.dial_out_voters.contains(voter))
+        {
+            let old_directory =
+                (rotation.exchange_directory).join(cluster.get_voter_name(voter).to_string());
+            let directory = cluster.get_directory(Process::Voter(voter));
+            std::fs::copy(old_directory.join(CONFIG_FILE), directory.join(CONFIG_FILE))?;
+        }
         Ok(rotation)
     }
 

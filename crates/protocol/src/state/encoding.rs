@@ -97,15 +97,15 @@ fn build_error(message: String) -> io::Error {
 }
 
 fn serialize_channel<W: Write>(channel: &Option<Channel>, writer: &mut W) -> io::Result<()> {
-    match channel {
-        None => ABSENT_TAG.serialize(writer),
-        Some(channel) if let Some(terms) = &channel.funding_terms => {
-            (FUNDING_TERMS_TAG, channel, channel.extension, terms).serialize(writer)
-        }
-        Some(channel) if channel.extension == ChannelExtension::default() => {
+    let Some(channel) = channel else {
+        return ABSENT_TAG.serialize(writer);
+    };
+    match &channel.funding_terms {
+        Some(terms) => (FUNDING_TERMS_TAG, channel, channel.extension, terms).serialize(writer),
+        None if channel.extension == ChannelExtension::default() => {
             (PLAIN_TAG, channel).serialize(writer)
         }
-        Some(channel) => (EXTENDED_TAG, channel, channel.extension).serialize(writer),
+        None => (EXTENDED_TAG, channel, channel.extension).serialize(writer),
     }
 }
 

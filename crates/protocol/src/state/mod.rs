@@ -116,12 +116,12 @@ impl BorshSerialize for PaymentTable {
         }
         match &self.allowances {
             Some(table) if table.is_legacy => legacy::allowance_table::write_table(table, writer)?,
-            Some(table) if let Some(backing) = &table.backing => {
-                (ALLOWANCE_TABLE_TAG, BACKED_TABLE_VERSION, table, backing).serialize(writer)?
-            }
-            Some(table) => {
-                (ALLOWANCE_TABLE_TAG, ALLOWANCE_TABLE_VERSION, table).serialize(writer)?
-            }
+            Some(table) => match &table.backing {
+                Some(backing) => {
+                    (ALLOWANCE_TABLE_TAG, BACKED_TABLE_VERSION, table, backing).serialize(writer)?
+                }
+                None => (ALLOWANCE_TABLE_TAG, ALLOWANCE_TABLE_VERSION, table).serialize(writer)?,
+            },
             None => {}
         }
         self.entries.serialize(writer)

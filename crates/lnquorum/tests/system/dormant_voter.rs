@@ -62,3 +62,18 @@ async fn dormant_device_replaces_two_crashed_ones_after_an_amendment_and_a_rotat
     rotation.switch_running_cluster().unwrap();
     forward_without_two_devices(&mut fixture).await;
 }
+
+#[tokio::test]
+#[ignore = "needs LNQUORUM_EMULATED_DEVICE, which `.ci/aarch64` builds"]
+async fn aarch64_device_replaces_two_crashed_ones() {
+    let emulated_device = std::env::var_os("LNQUORUM_EMULATED_DEVICE").unwrap();
+    let mut fixture = start_fixture().await;
+    fixture.check_forwarding().await;
+    fixture.wait_until_both_idle(0).await;
+    let (cluster, process) = (&mut fixture.cluster, Process::Voter(DORMANT_VOTER));
+    cluster.kill(process);
+    cluster.set_executable(emulated_device.into());
+    cluster.start(process).unwrap();
+    cluster.set_executable(crate::command::EXECUTABLE.into());
+    forward_without_two_devices(&mut fixture).await;
+}

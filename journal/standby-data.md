@@ -26,8 +26,12 @@ Moving the paid record also removed a sync. The node used to write an invoice's 
 
 ## What the tests found
 
-- **A payment's preimage was in no note.** The state drops it with the HTLC, one peer round trip after the fulfillment, and its record on slot 0 takes about as long. A takeover in between left the outcome unknown, so a repeated `pay`
-  exited with 3 although the history had the entry. That happened in one of the first six runs with real processes, and in 2 of 6 simulated runs of 25 takeovers. The notes now keep the preimage, and a returning host hands over its outbox.
+- **A repeated `pay` exited with 3,** for an unknown outcome, in one of the first six runs with real processes and in 2 of 6 simulated runs of 25 takeovers.
+  The first guess was a lost preimage: the state drops it with the HTLC, and its record on slot 0 can be later than that. A directed run shows that this can happen, so the notes now keep the preimage,
+  and a returning host hands over its outbox. But 40 random takeovers never needed that, and the failure came back.
+- **Its cause was a part that was never offered.** A process crashed while it recorded the part, and its successor, which never saw the record, raised the channel's ticket floor. The record then appeared, from a few voters or from the first host's disk,
+  and the channel no longer showed that its ticket was unused. Owning slot 0 at each start voids the voters' copy, but not the one on the disk, so that change was dropped. Taking a missing record as proof of a failure
+  would be wrong for a part of format 4, and could pay twice. The answer is safe, and is a known issue.
 - **The tests of the election did not wait for a ready standby.** They searched the metrics for `standby_ready 1`, which the help line has too. Nothing noticed until a standby could be incomplete.
 
 ## Options
@@ -55,7 +59,8 @@ Histories without a shared batch are not merged. The standby's is moved aside, b
 
 ## Results
 
-The tests compare the history with what the peers saw, entry by entry and with fees.
+The tests compare the history with what the peers saw, entry by entry and with fees. The simulation fails within 40 takeovers without the wait for the previous step,
+without the entry in the fulfilling step's note, or without the merge. Only the model fails without the wait for the standby's history, because a simulated commit takes no time.
 
 Not measured: the stream's cost and the takeover's time in a release build, a copy of a large history, and a standby in another city. On the virtual clock, a step takes as long with an attached standby as without one.
 A lone host's forward gains a hash of the preimage, a few uncontended locks, and about 100 bytes in one more note.

@@ -35,6 +35,8 @@ pub(super) struct LinkFaults {
     pub drops_proposals: bool,
     /// While set, the voter answers only the requests of a status poll.
     pub answers_only_polls: bool,
+    /// While set, every proposal on this slot is lost.
+    pub lost_proposal_slot: Option<Slot>,
     /// While set, every certificate of this slot is lost.
     pub lost_certificate_slot: Option<Slot>,
     /// The probability that the voter crashes during a sync that has writes.
@@ -165,8 +167,10 @@ impl Simulation {
                         if self.plan.get_dormant_voter() == Some(voter) {
                             self.add_to_count("dormancy/requests", 1);
                         }
-                        if matches!(request, Request::Propose { .. })
-                            && self.get_machine(voter).link_faults.drops_proposals
+                        let faults = self.get_machine(voter).link_faults;
+                        if let Request::Propose { step, .. } = &request
+                            && (faults.drops_proposals
+                                || faults.lost_proposal_slot == Some(step.step.header.slot))
                         {
                             continue;
                         }

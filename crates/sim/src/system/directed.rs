@@ -45,6 +45,10 @@ pub enum DirectedRun {
     FullDataLog,
     /// Device 0 has `dormant = true`.
     DormantVoter(super::DormancyEvent),
+    /// A payment is fulfilled while slot 0 is stalled, and the linked standby takes over without the active disk.
+    TakeoverBeforePaymentRecord,
+    /// Only a crashed node's log has a part's record. The other host forwards, and the first one returns.
+    SwitchBackToLoggedPaymentRecord,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -116,6 +120,12 @@ impl System {
                 takeover_count,
                 may_detach,
             } => self.take_over_repeatedly(takeover_count, may_detach).await,
+            DirectedRun::TakeoverBeforePaymentRecord => {
+                self.take_over_before_payment_record().await
+            }
+            DirectedRun::SwitchBackToLoggedPaymentRecord => {
+                self.switch_back_to_logged_record().await
+            }
             DirectedRun::FullDataLog => self.fill_data_log().await,
             DirectedRun::EarlyCensorship => self.censor_early_claim().await,
             DirectedRun::HtlcAfterBlock => {
@@ -188,7 +198,7 @@ impl System {
     }
 
     /// Calls `start_step` while only the first `voter_count` voters get proposals, and then crashes the node.
-    async fn interrupt_step(&self, voter_count: u8, start_step: impl FnOnce()) {
+    pub(super) async fn interrupt_step(&self, voter_count: u8, start_step: impl FnOnce()) {
         let simulation = &self.simulation;
         let voters = simulation.plan.list_voters().skip(voter_count.into());
         for voter in voters.clone() {

@@ -13,6 +13,7 @@ use lnquorum_node::control::{
     AccountKind, ControlError, EntryKind, FeePolicy, FeeSchedule, HistoryPage, HistoryRequest,
     Invoice, NodeInfo, PayRequest, PaymentReceipt, Request,
 };
+use lnquorum_protocol::PAYMENT_SLOT;
 use lnquorum_testkit::peers::{
     ChannelAction, Forward, HtlcChange, Instruction, Payment, Resolution,
 };
@@ -223,6 +224,90 @@ impl System {
         self.check_history(&load.take()).await
     }
 
+    pub(super) async fn take_over_before_payment_record(self: &Rc<Self>) -> Result<(), Violation> {
+        let (simulation, pair) = (&self.simulation, self.link_first_host().await?);
+        let (standby, load) = (self.attach_standby(&pair).await?, RefCell::default());
+        self.wait_until_idle().await?;
+        let mut request = self.build_payment(&load);
+        let (payment_id, resolution) = (request.amount_msat - PAYMENT_MSAT, Resolution::Hold);
+        request.payload = Instruction {
+            payment_id,
+            resolution,
+        }
+        .to_payload();
+        self.spawn_request(Request::Pay(request));
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Added)
+            .await?;
+
+        // The outcome's step waits behind this one, so no log has it.
+        let set_lost_slot = |slot| {
+            (simulation.plan.list_voters()).for_each(|voter| {
+                simulation.get_machine(voter).link_faults.lost_proposal_slot = slot
+            })
+        };
+        set_lost_slot(Some(PAYMENT_SLOT));
+        self.spawn_request(Request::SetDefaultFee(FeePolicy::default()));
+        for channel in self.list_channels() {
+            let resolution = Resolution::Fulfill;
+            (self.peers).send_action(
+                channel.id,
+                ChannelAction::ResolveHtlc {
+                    payment_id,
+                    resolution,
+                },
+            );
+        }
+        self.wait_for_change(payment_id, Side::Remote, HtlcChange::Fulfilled)
+            .await?;
+        sleep(Duration::from_secs(1)).await;
+        self.nodes.wipe_host(0);
+        set_lost_slot(None);
+        let _pair = self.promote(standby, 1).await?;
+        self.finish_load(&load, false).await?;
+        self.check_history(&load.take()).await
+    }
+
+    pub(super) async fn switch_back_to_logged_record(self: &Rc<Self>) -> Result<(), Violation> {
+        let (load, [incoming, outgoing]) = (RefCell::default(), self.choose_route());
+        let mut request = self.build_payment(&load);
+        request.peer_id = self
+            .peers
+            .seed
+            .derive_node_id(outgoing.peer_index)
+            .to_compressed();
+        let request = Request::Pay(request);
+        self.interrupt_step(0, || self.spawn_request(request.clone()))
+            .await;
+        for host in [1, 0] {
+            self.nodes.crash_all_nodes();
+            self.nodes.start_node(host).await?;
+            (0..PEER_COUNT).for_each(|peer_index| self.nodes.move_peer(peer_index, host));
+            self.wait_until_idle().await?;
+            // Each forward raises the ticket floor of its outgoing channel.
+            for channel in self
+                .list_channels()
+                .into_iter()
+                .filter(|channel| channel.id != incoming.id)
+            {
+                let payment_id =
+                    self.send_paying_forward(&load, [incoming, channel], Resolution::Fulfill);
+                self.wait_for_outcome(payment_id).await?;
+            }
+            self.wait_until_idle().await?;
+        }
+        let result = self.nodes.call::<PaymentReceipt>(0, request).await;
+        require(result.is_ok(), || {
+            format!("the repeated payment got {result:?}")
+        })
+    }
+
+    fn spawn_request(self: &Rc<Self>, request: Request) {
+        let system = self.clone();
+        self.simulation.spawn(&self.simulation.stopped, async move {
+            system.nodes.send_request(0, request).await;
+        });
+    }
+
     /// Restarts the lone node as the active one of a pair.
     async fn link_first_host(&self) -> Result<Pair, Violation> {
         self.nodes.crash_node(0, false);
@@ -293,9 +378,7 @@ impl System {
                             .filter(|_| choice == 10);
                         let request =
                             Request::Pay(last.unwrap_or_else(|| self.build_payment(&load)));
-                        simulation.spawn(&simulation.stopped, async move {
-                            system.nodes.call::<PaymentReceipt>(0, request).await.ok();
-                        });
+                        self.spawn_request(request);
                     }
                 }
                 simulation.sleep_between(0..=max_gap_ms).await;

@@ -36,8 +36,24 @@ fn merge_restores_the_exact_history_after_detached_takeovers() {
     check_takeovers(true);
 }
 
+fn check_run(run: DirectedRun) {
+    let outcome = run_directed_seed(run, 0);
+    assert!(outcome.violation.is_none(), "{:?}", outcome.violation);
+}
+
 #[test]
 fn full_data_log_refuses_new_records_but_no_forward_until_the_standby_returns() {
-    let outcome = run_directed_seed(DirectedRun::FullDataLog, 0);
-    assert!(outcome.violation.is_none(), "{:?}", outcome.violation);
+    check_run(DirectedRun::FullDataLog);
+}
+
+#[test]
+fn attached_standby_has_a_preimage_that_the_voters_lack() {
+    check_run(DirectedRun::TakeoverBeforePaymentRecord);
+}
+
+/// A known issue in the README.
+#[test]
+#[should_panic(expected = "the outcome of an earlier attempt is not on this node")]
+fn part_that_was_never_offered_can_be_paid_after_a_switch_back() {
+    check_run(DirectedRun::SwitchBackToLoggedPaymentRecord);
 }

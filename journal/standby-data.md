@@ -62,5 +62,13 @@ Histories without a shared batch are not merged. The standby's is moved aside, b
 The tests compare the history with what the peers saw, entry by entry and with fees. The simulation fails within 40 takeovers without the wait for the previous step,
 without the entry in the fulfilling step's note, or without the merge. Only the model fails without the wait for the standby's history, because a simulated commit takes no time.
 
+| Test, with 100 takeovers and seed 0 | Entries | Differences |
+|---|---|---|
+| real processes: kills, pauses and handovers; debug build on a busy machine, 805 s | 5,877 on each host, with 14,773,138 msat of fees | none |
+| simulation: attached, and half of the takeovers lose the active disk | 1,640 | none |
+| simulation: half of the takeovers are detached | 4,902 | none |
+
+The run with real processes still had the change that owns slot 0 at each start.
+
 Not measured: the stream's cost and the takeover's time in a release build, a copy of a large history, and a standby in another city. On the virtual clock, a step takes as long with an attached standby as without one.
 A lone host's forward gains a hash of the preimage, a few uncontended locks, and about 100 bytes in one more note.

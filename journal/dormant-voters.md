@@ -27,6 +27,15 @@ Only the chosen one was built. Four waits activate the voter when they are late:
 ## Evidence
 
 - Four directed runs of the simulation: two crashes, two voters that answer only polls, the same during a watchtower's closes, and a rotation. Before each, a minute with a forward and a block costs the voter only its polls. Afterward it does again, except after the closes.
+- Without the activation by late calls, the two runs with withheld votes fail.
+- A fifth run has only the node lack its quorum, and a light voter. It first passed even if the watchtower ignored the node's activation, because the two faulty voters still signed the budget statements. It now waits for the voter's view itself.
 - 150 seeds of the protocol had no violation. A hostile node has K-1 liars beside the dormant voter there, and an honest one K-2 faulty voters.
   These runs are short and full of faults, so only 1,307 of 218,365 polls were dormant ones: they test activation more than dormancy.
 - The first 40 workloads with light devices had four violations. The guess was a late activation. But the voter had never been dormant in the first one, and light voters alone failed too: the test kit's rotation dropped the checkpoint, so no watchtower delivered blocks afterward. With that repaired, all 40 pass.
+- With a debug build on an overloaded machine, at 20 changes a second, a phone that dials three coordinators and changes its address every two minutes transferred 16 MB a day and wrote nothing. The other devices transferred 10 to 15 GB and wrote 38 GB.
+  The benchmark's new address is only a new port, with a connection that ends on the phone's side and goes silent on the other.
+
+## The build for aarch64
+
+CI cannot use rustup, and conda-forge had that target only up to Rust 1.94, so two `if let` guards were rewritten. The debug build takes 12 core-minutes on an overloaded machine, and the test under qemu-user 7 s.
+The manual's command with rustup and Rust 1.95 has not been run.

@@ -125,6 +125,10 @@ impl Plan {
             directed_run: Some(run),
             sources: crate::LedgerSources {
                 has_dormant_voter: matches!(run, DirectedRun::DormantVoter(_)),
+                has_light_voters: matches!(
+                    run,
+                    DirectedRun::DormantVoter(crate::DormancyEvent::LostProposals)
+                ),
                 ..Default::default()
             },
             ..Self::draw_without_scenarios(seed).0

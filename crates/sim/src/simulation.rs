@@ -115,11 +115,15 @@ impl Simulation {
                 plan.seed.rotate_left(32) ^ 1 << 63,
             ));
             let mut manifest = keys.cluster.manifest().clone();
-            manifest.roster.checkpoint = (plan.sources.has_light_voters)
-                .then(|| Checkpoint::from_genesis_block(bitcoin::Network::Regtest));
             (manifest.settings.watchtower_keys).push(key.public_identity());
             keys.cluster = Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?);
             watchtower_keys.push(key);
+        }
+        if plan.sources.has_light_voters {
+            let mut manifest = keys.cluster.manifest().clone();
+            manifest.roster.checkpoint =
+                Some(Checkpoint::from_genesis_block(bitcoin::Network::Regtest));
+            keys.cluster = Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?);
         }
         let ledger = Ledger::new_deterministic();
         ledger.set_policy(plan.mempool_policy);

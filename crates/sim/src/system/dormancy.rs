@@ -10,6 +10,9 @@ use super::System;
 use crate::network::REQUEST_TIMEOUT;
 use crate::{Property, Violation};
 
+/// Enough for two of a watchtower's polls on a dormant link.
+const MAX_FORWARD_COUNT: u32 = 20;
+
 /// What follows a period in which the dormant voter gets no step.
 #[derive(Clone, Copy, Debug)]
 pub enum DormancyEvent {
@@ -19,6 +22,8 @@ pub enum DormancyEvent {
     WithheldVotes,
     /// They do the same to a watchtower's closes, while the node is gone.
     WithheldCloseVotes,
+    /// The dormant voter is light, and K-1 others ignore only proposals, so the watchtower sees no fault.
+    LostProposals,
     /// The operator rotates the keys.
     Rotation,
 }
@@ -51,6 +56,12 @@ impl System {
                 }));
                 return simulation.close_channels(&slots).await.map(drop);
             }
+            DormancyEvent::LostProposals => {
+                for voter in faulty_voters {
+                    simulation.get_machine(voter).link_faults.drops_proposals = true;
+                }
+                self.wait_for_current_view().await?;
+            }
             DormancyEvent::Rotation => {
                 self.attempt_rotation().await?;
                 self.wait_until_settled().await?;
@@ -65,6 +76,24 @@ impl System {
         (faulty_voters.into_iter()).for_each(|voter| simulation.repair_voter(voter));
         self.require_dormancy().await?;
         self.close_all_channels().await
+    }
+
+    /// Sends forwards, which keep the dormant voter active, until its ledger view is current.
+    async fn wait_for_current_view(&self) -> Result<(), Violation> {
+        let get_height = || self.simulation.get_machine(0).host.ledger.get_height();
+        Property::Execution.require(
+            get_height().is_none(),
+            format_args!("the dormant voter has got blocks"),
+        )?;
+        for _ in 0..MAX_FORWARD_COUNT {
+            self.wait_for_outcome(self.send_fixed_forward(1_000, Resolution::Fulfill))
+                .await?;
+            sleep(REQUEST_TIMEOUT).await;
+            if get_height().is_some() {
+                return Ok(());
+            }
+        }
+        Err(Property::P8.build_violation("the activated voter gets no blocks"))
     }
 
     /// Waits for any activation to end, and then requires that a minute with a forward and a block

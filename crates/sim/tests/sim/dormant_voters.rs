@@ -25,6 +25,11 @@ fn withheld_votes_activate_the_dormant_voter() {
 }
 
 #[test]
+fn watchtower_supplies_blocks_to_a_light_voter_that_the_node_has_activated() {
+    check_event(DormancyEvent::LostProposals);
+}
+
+#[test]
 fn watchtower_closes_without_the_node_and_two_liars() {
     let outcome = check_event(DormancyEvent::WithheldCloseVotes);
     assert!(outcome.event_counts["closes/by the watchtower"] >= 2);

@@ -27,9 +27,9 @@ def check_payout(cluster, is_control):
     approve_plan(cluster, DEVICE_INDEXES)
     cluster.spawn_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100 --drain-early")
     funding_outpoint = "{}:{}".format(*peers.outpoints[channel])
-    require_true(retry_until(lambda: len(cluster.call_ledger("getrawmempool")) >= 2, 60), "no close with a child")
+    require_true(retry_until(lambda: cluster.call_ledger("simgetspend", funding_outpoint), 60), "no close")
     cluster.generate_blocks(1)
-    require_true(cluster.call_ledger("simgetspend", funding_outpoint), "the channel is not closed")
+    require_true(cluster.call_ledger("simgetspend", funding_outpoint)["height"], "the close has not confirmed")
     # The contest delay keeps the channel unresolved, so each further transaction is a payout.
     require_true(retry_until(lambda: cluster.call_ledger("getrawmempool"), 60), "no early payout")
     cluster.stop_process("sweep")

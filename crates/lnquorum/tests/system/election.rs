@@ -355,6 +355,14 @@ async fn voter_that_dials_out_reaches_each_active_host() {
             output.contains("7 of 7 voters are healthy").then_some(())
         })
         .await;
+        // `takeover` has no effect on a process that has not yet noticed its replacement.
+        let other_host = if host == FIRST { SECOND } else { FIRST };
+        let address = read_config(&cluster, other_host).metrics_listen.unwrap();
+        wait_until("the other host to be inactive", async || {
+            let metrics = fetch_page(address, "/metrics")?;
+            (metrics.contains("\nlnquorum_failover_active 0")).then_some(())
+        })
+        .await;
     }
     cluster.check_processes().unwrap();
 }

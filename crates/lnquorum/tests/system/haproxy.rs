@@ -22,7 +22,10 @@ async fn peers_follow_a_takeover_and_a_handover() {
     let [public_port, verdict_port] = [(); 2].map(|()| ReservedPort::reserve().unwrap());
     let log_path = fixture.cluster.directory().join("haproxy.log");
     let mut command = Command::new("haproxy");
-    command.args(["-db", "-f", CONFIG_PATH]);
+    // With several threads, a preempted one can make the others drop log lines or trigger the watchdog.
+    let override_path = fixture.cluster.directory().join("haproxy-threads.cfg");
+    std::fs::write(&override_path, "global\n    nbthread 1\n").unwrap();
+    (command.args(["-db", "-f", CONFIG_PATH, "-f"])).arg(override_path);
     command.env("PUBLIC_ADDRESS", public_port.address().to_string());
     command.env("VERDICT_PORT", verdict_port.address().port().to_string());
     for (name, host) in [("FIRST", FIRST), ("SECOND", SECOND)] {

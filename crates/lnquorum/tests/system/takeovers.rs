@@ -385,6 +385,8 @@ async fn history_equals_the_records_of_the_peers_after_takeovers_under_load() {
     fixture.cluster.wipe(active).unwrap();
     repeat_on_host(&fixture.cluster, standby, "takeover").await;
     move_to_host(&mut fixture, standby).await;
+    // A channel adds the entries in its notes to the history when it resumes.
+    fixture.wait_until_both_idle(0).await;
     load.check_history(&fixture, standby).await;
     assert_eq!(
         fixture

@@ -2,7 +2,7 @@
 
 use lnquorum_sim::{Suite, run_seeds, run_workload_seed};
 
-/// Checks 40 seeds, and further ones until each event has occurred, because any change of the
+/// Checks 60 seeds, and further ones until each event has occurred, because any change of the
 /// product's messages gives each seed another run.
 #[test]
 fn quick_workloads_match_the_reference_model() {
@@ -39,7 +39,7 @@ fn quick_workloads_match_the_reference_model() {
         "workload/outages of the node",
         "workload/watchtowers that start when needed",
     ];
-    for seeds in [0..40, 40..60, 60..100, 100..200] {
+    for seeds in [0..60, 60..100, 100..200] {
         let report = run_seeds(Suite::Workload, seeds, thread_count);
         assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
         missing_events.retain(|event| report.event_counts.get(*event) <= Some(&0));

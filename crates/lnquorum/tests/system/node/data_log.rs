@@ -21,7 +21,7 @@ pub async fn create_invoice(fixture: &Fixture) -> Invoice {
 }
 
 pub async fn pay_invoice(fixture: &Fixture, invoice: &Invoice) -> HtlcChange {
-    fixture.wait_until_both_idle(0).await;
+    fixture.wait_until_ready().await;
     let payment = Payment {
         payment_hash: Some(invoice.payment_hash),
         amount_msat: invoice.amount_msat,
@@ -62,6 +62,8 @@ async fn restart_without_disk(fixture: &mut Fixture) {
     fixture.cluster.wipe(Process::Node).unwrap();
     fixture.start_node().await;
     fixture.wait_for_watchtower_state(true).await;
+    // The control socket answers before the node has read its channels and the log from the voters.
+    fixture.wait_until_ready().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -130,14 +132,17 @@ async fn disk_that_has_missed_trimmed_records_cancels_its_invoices() {
     // An empty disk lacks the fees too, also after a restart, which `status` reports until `fees set`.
     restart_without_disk(&mut fixture).await;
     for _ in 0..2 {
-        let status = fixture
-            .run_command("status --json")
-            .await
-            .unwrap_or_else(|output| output);
-        assert!(status.contains("no_routing_fees"), "{status}");
+        assert!(fixture.control.get_info().await.unwrap().lacks_fee_policy);
+        // `status` omits the node's problems if the node answers late.
+        wait_until("the problem no_routing_fees", async || {
+            let status = fixture.run_command("status --json").await.ok()?;
+            status.contains("no_routing_fees").then_some(())
+        })
+        .await;
         fixture.run_command("history").await.unwrap();
         fixture.cluster.kill(Process::Node);
         fixture.start_node().await;
+        fixture.wait_until_ready().await;
     }
     fixture.run_command(SET_DEFAULT_FEE).await.unwrap();
     assert!(!fixture.control.get_info().await.unwrap().lacks_fee_policy);
@@ -154,6 +159,7 @@ async fn close_request_survives_the_disk() {
     fixture.proxy.set_node_address(unused.local_addr().unwrap());
     fixture.cluster.kill(Process::Node);
     fixture.start_node().await;
+    fixture.wait_for_summary(fixture.outgoing, |_| true).await;
     tokio::select! {
         result = fixture.control.close_channel(fixture.outgoing, false) => {
             assert!(result.is_err(), "{result:?}");
@@ -167,10 +173,6 @@ async fn close_request_survives_the_disk() {
     drop(unused);
     fixture.start_node().await;
     fixture.wait_for_closing(fixture.outgoing).await;
-    let other = fixture
-        .control
-        .show_channel(fixture.incoming)
-        .await
-        .unwrap();
+    let other = fixture.wait_for_summary(fixture.incoming, |_| true).await;
     assert_eq!(other.phase, ChannelPhase::Ready);
 }

@@ -359,14 +359,19 @@ impl Fixture {
         .await
     }
 
-    /// Checks that both channels are idle and usable, and then fulfill a forward.
-    pub async fn check_forwarding(&self) {
+    /// Waits until the node accepts HTLCs, and both channels are idle and usable.
+    pub async fn wait_until_ready(&self) {
         wait_until("the node to accept HTLCs", async || {
             let info = self.control.get_info().await.ok()?;
             info.htlc_refusal.is_none().then_some(())
         })
         .await;
         self.wait_until_both_idle(0).await;
+    }
+
+    /// Checks that both channels are idle and usable, and then fulfill a forward.
+    pub async fn check_forwarding(&self) {
+        self.wait_until_ready().await;
         assert_eq!(
             self.wait_for_outcome(self.send_forward(Resolution::Fulfill).await)
                 .await,

@@ -3,6 +3,7 @@
 use lnquorum_testkit::cluster::Process;
 
 use super::*;
+use crate::command::wait_until;
 use crate::hostile_node::reserve_attacks::{lock_wallet_in_channel, withdraw_reserve};
 
 /// Starts with an empty wallet, and a pool of `output_count` equal outputs that total `total_sat`.
@@ -54,11 +55,19 @@ fn close_that_paid_below_the_estimate_rises_to_at_most_twice_that() {
     receive_payment(testbed, 1, AMOUNT_SAT, INCOMING_EXPIRY);
     set_feerates(testbed, 10, 10);
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
+    wait_until("an anchor spend", || {
+        find_anchor_spend(testbed, 1).is_some()
+    });
     testbed.wait_for_watchtower_pass();
     testbed.cluster.kill(Process::Watchtower);
+    let first_fee = find_anchor_spend(testbed, 1).unwrap().fee;
     set_feerates(testbed, 12, 12);
     testbed.mine(3);
     testbed.cluster.start(Process::Watchtower).unwrap();
+    // A starting watchtower reports passes while it still looks for the close with the preimage.
+    wait_until("a replacement of the anchor spend", || {
+        find_anchor_spend(testbed, 1).is_some_and(|spend| spend.fee > first_fee)
+    });
     mine_between_passes(testbed, 1);
     // The commitment and its anchor spend have less than 400 vB.
     let fee_sat = find_anchor_spend(testbed, 1).unwrap().fee.to_sat();
@@ -76,6 +85,9 @@ fn claim_nine_payments(sat_per_vb: u64, small_output_count: u64) {
     testbed.set_feerate(sat_per_vb);
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
     testbed.cluster.start(Process::Watchtower).unwrap();
+    wait_until("the first close", || {
+        (4..13).any(|slot| find_close(testbed, slot).is_some())
+    });
     super::concurrent_closes::assert_nine_forwards_are_claimed(
         testbed,
         AMOUNT_SAT,
@@ -109,7 +121,7 @@ fn urgent_claim_frees_an_output_that_closes_with_distant_deadlines_hold() {
                 testbed.node.force_close(slot).unwrap();
             }
             testbed.mine(1);
-            crate::command::wait_until("the closes hold both outputs", || {
+            wait_until("the closes hold both outputs", || {
                 (4..8)
                     .filter(|&slot| find_close(testbed, slot).is_some())
                     .count()

@@ -280,7 +280,8 @@ impl Load {
             );
             *excess_counts.entry(summary).or_default() += 1;
         }
-        for (key, count) in &self.fulfillment_counts {
+        // A successor's probe has no entry in `self.entries`, and always fails.
+        for (key, count) in (self.fulfillment_counts.iter()).filter(|(_, count)| **count > 0) {
             *excess_counts.entry(self.entries[key].clone()).or_default() -= count;
         }
         excess_counts.retain(|_, count| *count != 0);

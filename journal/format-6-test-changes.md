@@ -179,3 +179,28 @@ A model that had changed none of these tests compared them with `17c5a26e`: the 
 | the rest of `reserve_shares`, `daily_limits`, `older_rules`, `charges`, `settings_version`, `lagging_ledger`, `rotation::records`, `node::{fee_reserve, faults, receipts}`, `memory_budget`, `resumption`, `anchor_attacks`, `pending_withdrawal` | The same assertions or stricter ones, apart from the deleted rules that the lists above name. |
 
 The other changed regression cases were not compared, except for their fee bounds.
+
+## Verdicts on the later changes
+
+A second model, which had changed none of these tests, read the diffs of the existing tests from `2af2bd3a` to `77a9cfb5`. Those are the changes for failover, light voters, the pool's splits and the shared Python harness.
+
+| Test | Verdict |
+|---|---|
+| `quick_workloads_match_the_reference_model` | **Weaker, and restored.** It stopped after 40 seeds if each event had occurred. It checks 60 again, and more only for a missing event. |
+| `start_without_quorum_hangs` | Weaker: one of three calls must answer within 5 s. A gateway that hangs still fails all three, and one stall no longer does. |
+| `status_ignores_refused_funding`, `upgrade_keeps_accepted_part` | They poll for the expected state, where they read it once. They would miss a state that is wrong only at first, which neither case is about. |
+| about 20 timeouts of 5 to 20 s, now 30 s, and six approval lifetimes, now 20 s | As strict. Each waits for an event that must occur, and none was the case's subject. Each lifetime still expires before its check. |
+| 175 cases in the merge of the harnesses | As strict. A script compared each file's comparisons, checks and numbers before and after. No file lost a check, and no expected failure changed. Nine of the 33 files with any difference were read. |
+| sleeps that became `wait_until_idle`, `wait_for_close` or a poll | As strict, with the same final assertions. |
+| `payment_failed_on_closed_channel` | Weaker, because the rule is deleted: a node without a ledger view now updates a spent channel. The case requires what that rule protected, a single payment of the hash. |
+| `withdrawal_cancels_evicted_withdrawal` | It was an expected failure that required both withdrawals to confirm. The first must still confirm; the second must be reported as pending. |
+| `channel_with_an_expired_push_approval_is_not_funded` | Weaker, because the rule moved from the funding to commitment 0. Both sides of the new limit are tested, at 59 and 60 s. |
+| `disjoint_recoveries_of_an_upgraded_cluster_*` | Stricter: it passes after one step. The state before that step is still an expected failure. |
+| `status_ignores_missing_routing_fees` | A standby now has the fees. `node::data_log` has the report, with the restart and `fees set`. |
+| `empty_fee_reserve_shows_*` | It skips the metrics `lnquorum_failover_*`. The election's tests read `active`, `standby_ready` and `degraded` from a real exporter. |
+| `claim_after_outage` | As strict: the close and the claim still get one block each. |
+| `node::payments`, `evicted_part_fails_paid_payment`, `late_block_misreports_near_expiry`, `cut_links_at_receipt`, both cases of a conflicting withdrawal, `memory_budget` | Only the set-up changed. |
+| `follower`, and the test views that return `Lookup` | As strict. `into_found` joins an absent and an unknown fact, as `Option` did. |
+| `lagging_gateway_refuses_write_off`, `switch_back_funds_forgotten_channel`, `recovery_reports_wrong_destination`, `node_that_keeps_retiring_*`, the four restored cases of the pool, two exemptions of the load check | Stricter. |
+
+The changes inside the simulation's workloads, and the unit tests in `src`, were only skimmed. One exemption is new there: a withdrawal whose input a reorganization has removed may stay pending.

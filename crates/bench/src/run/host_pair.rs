@@ -1,6 +1,7 @@
 //! The two hosts of a workload with the fault `node_fault`. The methods block.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -31,6 +32,7 @@ impl HostPair {
         cluster: &mut LocalCluster,
         standby: &mut Standby,
         standby_links: &[&ShapedLink],
+        max_sync_ms: Option<NonZeroU32>,
     ) -> Result<Self, ClusterError> {
         let mut links = Vec::new();
         standby.enable_election(cluster, |host, config| {
@@ -44,6 +46,7 @@ impl HostPair {
                 );
             }
             links.extend(config.failover.as_mut().map(|failover| {
+                failover.max_sync_ms = max_sync_ms.map_or(failover.max_sync_ms, NonZeroU32::get);
                 let target = failover.other_host.parse().map_err(io::Error::other)?;
                 let link = ShapedLink::start(target, LinkConditions::default(), 0)?;
                 failover.other_host = link.get_address().to_string();

@@ -95,7 +95,9 @@ impl Testbed {
                 .standby
                 .insert(Standby::create(&mut testbed.cluster)?);
             let links = Vec::from_iter(testbed.voters.iter().map(|voter| &voter.links[1]));
-            testbed.host_pair = Some(HostPair::create(&mut testbed.cluster, standby, &links)?);
+            let host_pair =
+                HostPair::create(&mut testbed.cluster, standby, &links, workload.max_sync_ms);
+            testbed.host_pair = Some(host_pair?);
         }
         testbed.cluster.start_all()?;
         let mut arguments = vec![

@@ -63,6 +63,8 @@ pub struct Workload {
     pub device_count: u8,
     /// The feerate that blocks require from the start of the load.
     pub spike_sat_per_vb: Option<std::num::NonZeroU16>,
+    /// `failover.max_sync_ms` of both hosts, if there is a `node_fault`.
+    pub max_sync_ms: Option<std::num::NonZeroU32>,
     /// The offered load.
     pub traffic: Traffic,
     /// The links of the peers.

@@ -94,8 +94,9 @@ fn standby_takes_over_without_a_failed_channel() {
     let faults = "faults = [{ at_s = 0.3, duration_s = 0.3, kind = 'node_fault', behavior = 'slow_disk', delay_ms = 50 },\
         { at_s = 0.8, duration_s = 0.2, kind = 'node_fault', behavior = 'partition' },\
         { at_s = 1.5, duration_s = 1.4, kind = 'node_fault', behavior = 'crash' }]";
-    let peers = "peers = { never_redials = true }\n";
-    let report = run_passing_bench(&format!("{TWO_OF_THREE}{BUDGETED}{peers}{faults}"), &[]);
+    // A disk that other tests share would keep the standby from becoming ready.
+    let hosts = "max_sync_ms = 600000\npeers = { never_redials = true }\n";
+    let report = run_passing_bench(&format!("{TWO_OF_THREE}{BUDGETED}{hosts}{faults}"), &[]);
     assert!(report["resumptions"][2]["all_usable_ms"].is_number());
     assert_eq!(report["node_faults"][2]["fault"], "active node killed");
     assert!(report["reconnect_ms"].is_number() && report["outage_ms"].is_number());

@@ -18,5 +18,6 @@ pub mod preimages;
 mod pruned_ledger;
 pub mod scenario;
 mod spend_policy;
+mod switched_voters;
 mod wallet;
 mod watchtower;

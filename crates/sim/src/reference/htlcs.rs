@@ -94,12 +94,18 @@ impl Model {
         };
         htlc.is_failed = is_failed;
         htlc.fulfilled_at = htlc.fulfilled_at.or((!is_failed).then_some(now));
+        let (terms, is_revealed) = (htlc.terms, htlc.fulfilled_at.is_some());
+        if direction == Direction::Outgoing || !is_revealed {
+            return Ok(());
+        }
+        let name = format_key(&terms.hash);
         require_answer(
-            direction == Direction::Outgoing || !is_failed || htlc.fulfilled_at.is_none(),
-            format_args!(
-                "the node failed an HTLC of {} after sending its preimage",
-                format_key(&htlc.terms.hash)
-            ),
+            !is_failed,
+            format_args!("the node failed an HTLC of {name} after sending its preimage"),
+        )?;
+        require_answer(
+            !self.late_parts_msat.contains(&terms.amount_msat),
+            format_args!("the node fulfilled a part of {name} that it had no time to claim"),
         )
     }
 

@@ -13,7 +13,7 @@ mod payments;
 mod replacements;
 mod wallet;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use self::chain::Chain;
 use self::channels::Channel;
@@ -90,6 +90,8 @@ pub(crate) struct Model {
     forwards: Vec<ForwardTerms>,
     /// The hashes that the node must not offer, with the reason.
     forbidden_offers: BTreeMap<PaymentHash, &'static str>,
+    /// The amounts of the invoices' parts that were sent too close to their expiry.
+    late_parts_msat: BTreeSet<u64>,
     is_suspended: bool,
     /// The least amount whose claim the run's feerates guarantee, if that exceeds [`SMALL_HTLC_MSAT`].
     min_claimed_msat: u64,

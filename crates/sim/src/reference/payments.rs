@@ -77,6 +77,25 @@ impl Model {
                 if !self.list_htlcs(*hash, Direction::Outgoing).iter().any(|part| self.is_claimed(chain, part)))
     }
 
+    /// Tells whether the outgoing channel of `forward` has closed, and has no output for it that is
+    /// unspent, all at depth in a chain of `height`.
+    pub fn is_forward_resolved(&self, chain: &Chain, forward: &ForwardTerms, height: u32) -> bool {
+        let is_final = |outpoint| {
+            chain
+                .find_spend(outpoint)
+                .is_some_and(|(_, spend_height)| spend_height + 2 <= height)
+        };
+        is_final(self.channels[&forward.outgoing].funding_outpoint)
+            && (self.list_htlcs(forward.hash, Direction::Outgoing).iter())
+                .filter(|htlc| htlc.terms.amount_msat == forward.amount_msat)
+                .all(|htlc| self.find_output(chain, htlc).is_none_or(is_final))
+    }
+
+    /// Requires that the node never fulfills the incoming HTLC of `amount_msat`, which is about to expire.
+    pub fn forbid_fulfillment(&mut self, amount_msat: u64) {
+        self.late_parts_msat.insert(amount_msat);
+    }
+
     pub(super) fn check_offer(
         &self,
         channel: ChannelKey,

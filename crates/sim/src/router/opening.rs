@@ -264,9 +264,13 @@ impl Router {
             proto::ListOutputsRequest {}
         )
         .await?;
-        let unspent = (outputs.wallet.into_iter()).filter(|output| output.spending_txid.is_empty());
+        // A caller's list can be outdated.
+        let is_outdated = self.disturbs_calls.get() && self.simulation.draw_bool(0.3);
+        let mut outputs = outputs.wallet;
+        outputs.retain(|output| is_outdated || output.spending_txid.is_empty());
+        outputs.sort_by_key(|output| output.spending_txid.is_empty());
         let used_inputs = &mut self.tables.borrow_mut().funding_inputs;
-        let mut inputs = unspent.filter_map(|output| output.input);
+        let mut inputs = outputs.into_iter().filter_map(|output| output.input);
         let input = inputs
             .find(|input| input.value_sat > funding_sat + 100_000 && !used_inputs.contains(input));
         used_inputs.extend(input.clone());

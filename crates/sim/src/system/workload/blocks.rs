@@ -16,6 +16,7 @@ use super::outages::Outage;
 use crate::Violation;
 use crate::reference::{Defence, Direction};
 use crate::rpc::LedgerHost;
+use crate::system::peers::PEER_COUNT;
 
 /// Longer than a request's timeout, as a real block interval is.
 pub(super) const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
@@ -118,6 +119,12 @@ impl Workload {
         {
             return Ok(());
         }
+        if self.has_new_close()
+            && self.may_reorganize()
+            && simulation.draw_bool(2.0 * self.ledger_fault_probability)
+        {
+            return self.reorganize_close(outage).await;
+        }
         if !outage.lacks_node
             && self.system.nodes.has_watchtower()
             && simulation.draw_bool(self.lag_probability)
@@ -152,6 +159,34 @@ impl Workload {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Tells whether the last block spends a funding output.
+    fn has_new_close(&self) -> bool {
+        let ledger = &self.simulation.ledger;
+        (self.list_funded_channels().values())
+            .filter_map(|channel| ledger.get_spend(&channel.funding_outpoint))
+            .any(|close| close.height == Some(ledger.get_height()))
+    }
+
+    /// Lets all processes act on the last block, perhaps with new connections, and then replaces it.
+    async fn reorganize_close(&self, outage: &Outage) -> Result<(), Violation> {
+        let simulation = &self.simulation;
+        simulation.count_event("faults/reorganizations of a close");
+        simulation.sleep_between(500..=500).await;
+        let online = (0..PEER_COUNT).filter(|index| !self.offline_peers.borrow().contains(index));
+        for peer_index in online.filter(|_| simulation.draw_bool(0.5)) {
+            (self.system.peers).control_connection(peer_index, ConnectionAction::Reconnect);
+        }
+        simulation.sleep_between(0..=1_000).await;
+        self.miners.record_fault();
+        if self.may_reorganize() {
+            self.reorganize_ledger(&self.list_unreachable_channels(outage));
+        }
+        match simulation.draw_bool(0.3) {
+            true => self.fill_mempool().await,
+            false => Ok(()),
+        }
     }
 
     pub fn reconnect_peers(&self) {

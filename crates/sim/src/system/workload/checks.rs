@@ -19,7 +19,7 @@ use serde_json::Value;
 
 use super::Workload;
 use super::outages::Outage;
-use crate::reference::{Entry, EntryClass, EntrySubject, ExpectedBalances, Purpose};
+use crate::reference::{Chain, Entry, EntryClass, EntrySubject, ExpectedBalances, Purpose};
 use crate::rpc::LedgerHost;
 use crate::{Property, Violation};
 
@@ -147,6 +147,7 @@ impl Workload {
     /// Waits until each channel without a reason to close is usable and idle, and each of its HTLCs
     /// waits for a peer or for the ledger.
     pub async fn wait_until_settled(&self) -> Result<(), Violation> {
+        let chain = self.read_chain();
         (self.system.wait_until(async || {
             self.simulation.record_result(self.check_closes());
             self.simulation
@@ -156,8 +157,8 @@ impl Workload {
                 if !snapshot.is_usable || !snapshot.is_idle {
                     return Some(format!("channel {id} is not usable and idle: {snapshot:?}"));
                 }
-                let stuck =
-                    (snapshot.htlcs.iter()).find(|htlc| !self.may_wait(htlc, &snapshots))?;
+                let stuck = (snapshot.htlcs.iter())
+                    .find(|htlc| !self.may_wait(htlc, &snapshots, &chain))?;
                 Some(format!("channel {id} does not settle {stuck:?}"))
             })
         }))
@@ -190,7 +191,7 @@ impl Workload {
         snapshots
     }
 
-    fn may_wait(&self, htlc: &Htlc, snapshots: &Snapshots) -> bool {
+    fn may_wait(&self, htlc: &Htlc, snapshots: &Snapshots, chain: &Chain) -> bool {
         let list_siblings = |offerer| {
             let htlcs = snapshots.values().flat_map(|snapshot| &snapshot.htlcs);
             htlcs.filter(move |other| {
@@ -202,9 +203,14 @@ impl Workload {
             (Side::Remote, _) => self.held_payments.borrow().contains_key(&htlc.payment_hash),
             (_, Some(Purpose::Forward)) => {
                 let forward = model.find_forward(htlc.payment_hash, htlc.amount_msat);
-                forward.is_some_and(|forward| model.may_close(forward.outgoing))
-                    || list_siblings(Side::Remote)
-                        .any(|offer| offer.amount_msat == htlc.amount_msat)
+                forward.is_some_and(|forward| {
+                    model.may_close(forward.outgoing)
+                        && !model.is_forward_resolved(
+                            chain,
+                            &forward,
+                            self.simulation.ledger.get_height(),
+                        )
+                }) || list_siblings(Side::Remote).any(|offer| offer.amount_msat == htlc.amount_msat)
             }
             (_, Some(Purpose::Invoice { amount_msat })) => {
                 list_siblings(Side::Local)
@@ -218,9 +224,9 @@ impl Workload {
 
     /// Compares the node's history and its list of channels with the ledger and the peers.
     pub async fn check_reports(self: &Rc<Self>) -> Result<(), Violation> {
-        let result = self
-            .system
-            .wait_until(async || self.find_overview_error().await);
+        let result = self.system.wait_until(async || {
+            (self.find_overview_error().await).or(self.find_pass_error().await)
+        });
         (result.await).map_err(|violation| Property::Answer.build_violation(violation.detail))?;
         if let Some(router) = self.system.nodes.get_router() {
             let result = self
@@ -320,6 +326,23 @@ impl Workload {
             }
         }
         None
+    }
+
+    /// Requires that the last pass of each watchtower has failed on no channel, which `status` would report.
+    async fn find_pass_error(&self) -> Option<String> {
+        let plan = &self.simulation.plan;
+        let voter = plan.list_voters().find(|voter| !plan.is_faulty(*voter))?;
+        let clients = self.system.nodes.list_clients();
+        let client = clients.iter().find(|client| !client.is_fenced())?;
+        match client
+            .request(voter, lnquorum_protocol::Request::GetStatus)
+            .await
+        {
+            Ok(Response::Status(status)) => (status.watchtower_passes.iter())
+                .find(|(_, pass)| pass.failing_channel_count > 0)
+                .map(|(_, pass)| format!("a watchtower keeps failing: {pass:?}")),
+            response => Some(format!("voter {voter} reports {response:?}")),
+        }
     }
 
     /// Compares with the ledger and the peers what `status` reads from the node.

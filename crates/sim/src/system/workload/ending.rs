@@ -110,7 +110,7 @@ impl Workload {
     fn start_closes(self: &Rc<Self>, ending: Ending) {
         let simulation = &self.simulation;
         for channel_id in self.list_funded_channels().into_keys() {
-            self.get_model().allow_close(channel_id.0);
+            self.get_model().allow_mutual_close(channel_id.0);
             match simulation.draw_range(0..3) {
                 0 | 1 if ending == Ending::Node => {
                     let (workload, command) = (
@@ -129,7 +129,9 @@ impl Workload {
 
     async fn mine_past_expiries(&self, outage: &Outage) -> Result<(), Violation> {
         loop {
-            self.allow_all_closes();
+            if outage.lacks_node {
+                self.allow_all_closes();
+            }
             self.mine_block(outage).await?;
             let last_expiry = self.get_model().find_last_expiry(&self.read_chain());
             if last_expiry

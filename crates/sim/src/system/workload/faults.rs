@@ -84,13 +84,20 @@ impl Workload {
             return Ok(());
         }
         simulation.count_event("faults/right after a message or a broadcast");
-        match simulation.draw_range(0..8) {
+        match simulation.draw_range(0..9) {
             0 | 1 => self.restart_node().await,
             2 | 3 => self.fail_over().await,
             4 => self.disturb_voters().await,
             5 => self.evict_transaction().await,
             6 => self.mine_block_early().await,
-            _ => self.close_as_peer().await,
+            7 => self.close_as_peer().await,
+            _ => {
+                let workload = self.clone();
+                self.spawn_checked(&simulation.stopped, async move {
+                    workload.request_close().await
+                });
+                Ok(())
+            }
         }
     }
 

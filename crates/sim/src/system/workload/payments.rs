@@ -21,6 +21,8 @@ const SMALL_HTLC_RANGE_SAT: RangeInclusive<u64> = 200..=9_000;
 /// More than one channel can send.
 const LARGE_PAYMENT_RANGE_SAT: RangeInclusive<u64> = 1_200_000..=2_000_000;
 const EXPIRY_GAP_BLOCKS: u32 = 46;
+/// The blocks to the expiry of a part that is refused even if the voters' views lag.
+const LATE_PART_BLOCKS: u32 = 10;
 
 impl Workload {
     pub async fn send_forward(&self) -> Result<(), Violation> {
@@ -188,9 +190,12 @@ impl Workload {
         let Some(channel_id) = self.draw_channel(|_| true) else {
             return;
         };
-        let distance_blocks = self
-            .simulation
-            .choose(&[19, 21, 24, 30, 30, 45, 45, 45, 60, 60]);
+        let distance_blocks =
+            self.simulation
+                .choose(&[LATE_PART_BLOCKS, 19, 21, 24, 30, 30, 45, 45, 45, 60, 60]);
+        if distance_blocks == LATE_PART_BLOCKS {
+            self.get_model().forbid_fulfillment(amount_msat);
+        }
         self.send_htlc(channel_id, payment_hash, amount_msat, distance_blocks);
     }
 

@@ -15,6 +15,8 @@ use crate::{Property, Violation};
 
 /// What is not worth its fee at the highest feerate of a run: small HTLCs, and a small balance.
 const MAX_ABANDONED_SAT: u64 = 300_000;
+/// At 1 sat/vB, the payout of a smaller output can be below the dust limit.
+const MIN_SWEPT_SAT: u64 = 600;
 /// The operator plans at the latest this many blocks before an incoming HTLC expires.
 const PLAN_MARGIN_BLOCKS: u32 = 14;
 
@@ -75,7 +77,7 @@ impl Workload {
             self.replace_plan(operator).await?;
         } else if let Some(result) = operator.take_unchecked_result() {
             self.check_sweep_result(&result, operator)?;
-        } else if operator.run.is_finished() && self.sum_account_balances_sat() > 0 {
+        } else if operator.run.is_finished() && self.has_sweepable_output() {
             simulation.count_event("workload/sweeps that are repeated for what was left");
             self.restart_sweep(operator).await?;
         } else if simulation.draw_bool(operator.interruption_probability) {
@@ -93,7 +95,7 @@ impl Workload {
     pub async fn find_unfinished_recovery(&self) -> Option<String> {
         let guard = self.recovery.lock().await;
         let (operator, balance_sat) = (guard.as_ref()?, self.sum_account_balances_sat());
-        (!operator.is_result_checked || balance_sat > 0)
+        (!operator.is_result_checked || self.has_sweepable_output())
             .then(|| format!("the recovery has not ended, and our accounts hold {balance_sat} sat"))
     }
 
@@ -170,6 +172,16 @@ impl Workload {
         (ledger.list_mempool_txids().into_iter())
             .filter_map(|txid| ledger.get_transaction(txid))
             .any(|report| report.transaction.output[0].script_pubkey == build_wrong_destination())
+    }
+
+    fn has_sweepable_output(&self) -> bool {
+        let (chain, cluster) = (self.read_chain(), &self.simulation.keys.cluster);
+        let scripts = Account::ALL.map(|account| cluster.get_script(account));
+        chain.list_outputs().any(|(outpoint, output, _)| {
+            output.value.to_sat() >= MIN_SWEPT_SAT
+                && scripts.contains(&&output.script_pubkey)
+                && chain.find_spend(outpoint).is_none()
+        })
     }
 
     fn sum_account_balances_sat(&self) -> u64 {

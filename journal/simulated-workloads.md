@@ -88,6 +88,13 @@ Its entry 10 is reverted only in the witness's report. The protocol's suite was 
 **The wrong guess** was that a few general rules would cover most bugs. Half of a random draw needs an input that the generator does not have, and each of those is another input.
 The commands' logic was not moved into the simulation: `status` alone has 1,400 lines that read sockets and files.
 
+### Changes after the second draw
+
+These were made for its misses, so their result is no estimate for other bugs: reorganizations of a close, parts near their expiry, fundings from a spent output,
+a force close right after a message, a bound on a fail-back after a close, and a check of the watchtowers' passes. "May be paid" now needs an interrupted call.
+
+Eight reverts ran again on seeds 5000 to 5399. They find entries 2 (seed 5014) and 18 (5215). They still miss 4, 11, 14, 15, 16 and 25, although 13 seeds now reach entry 14.
+
 ## New bugs
 
 - [An early payout confirms to a superseded destination](bugs/changed_destination_misses_early_payout.md)

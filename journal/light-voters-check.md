@@ -56,6 +56,6 @@ A dormant light device also signed after every block that it had missed was prun
 
 - The decoder's fuzz target: `cargo-fuzz` was not installed, and needs a second build.
 - Memory on large blocks was not measured. One worker decodes all deliveries, so they cannot add up.
-- The header rules were compared with the model's knowledge of Bitcoin Core, not with its source. No block version is checked, which saves a forger no work.
+- Bitcoin Core's current source was not read. The retarget and time rules match `pow.cpp` and `ContextualCheckBlockHeader` in forks of it. No block version is checked, which saves a forger no work.
 - No forging watchtower ran against a whole cluster, and no program of `17c5a26e` ran: the upgrade was tested only from the stored format 5.
 - Nothing ran on a real bitcoind, and the traffic of a dormant voter was not measured.

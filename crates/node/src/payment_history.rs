@@ -54,6 +54,9 @@ enum PartStatus {
     Fulfilled,
     /// The HTLC left its channel's state, and a crash lost its outcome.
     Unknown,
+    /// Pending, and offered only once the voters have its record. A `Pending` part of format 4 has none.
+    /// In memory, it marks a part whose record the voters lacked at the start.
+    Proposed,
 }
 
 /// Why a hash must not be paid now.
@@ -201,7 +204,7 @@ impl PaymentHistory {
                 .any(|&(slot, ticket)| !parts.contains_key(&(payment_hash, slot, ticket)));
         if let Some((_, part)) = find_part(PartStatus::Fulfilled) {
             Err(RepeatedPayment::Paid(part.preimage))
-        } else if find_part(PartStatus::Pending).is_some() {
+        } else if (find_part(PartStatus::Pending).or(find_part(PartStatus::Proposed))).is_some() {
             Err(RepeatedPayment::InFlight)
         } else if is_unknown && !is_approved {
             Err(RepeatedPayment::Unknown)
@@ -212,11 +215,27 @@ impl PaymentHistory {
 
     /// Tells whether the part of `payment_hash` on `route` is known to have failed.
     pub(crate) fn is_part_failed(&self, payment_hash: [u8; 32], route: &Route) -> bool {
-        (self
-            .parts
-            .lock()
-            .get(&(payment_hash, route.slot, route.ticket)))
-        .is_some_and(|part| part.status == PartStatus::Failed)
+        self.find_status(payment_hash, route) == Some(PartStatus::Failed)
+    }
+
+    /// Notes which parts from before the start the voters may have recorded. Call it before slot 0 is resumed.
+    pub(crate) fn mark_recorded_parts(&self, may_have_record: impl Fn([u8; 32], Route) -> bool) {
+        for part in self.parts.lock().values_mut() {
+            if part.status == PartStatus::Proposed && may_have_record(part.payment_hash, part.route)
+            {
+                part.status = PartStatus::Pending;
+            }
+        }
+    }
+
+    /// Tells whether the voters lacked that part's record at the start, so that no process has offered it.
+    pub(crate) fn is_part_unrecorded(&self, payment_hash: [u8; 32], route: &Route) -> bool {
+        self.find_status(payment_hash, route) == Some(PartStatus::Proposed)
+    }
+
+    fn find_status(&self, payment_hash: [u8; 32], route: &Route) -> Option<PartStatus> {
+        let key = (payment_hash, route.slot, route.ticket);
+        Some(self.parts.lock().get(&key)?.status)
     }
 
     /// Returns the preimage of the part of `payment_hash` on `route`, if it is fulfilled.
@@ -244,8 +263,11 @@ impl PaymentHistory {
 
     /// Records `offer` durably. No channel may get it before.
     pub(crate) async fn record_offer(&self, offer: &Offer) -> io::Result<()> {
-        let part = Part::from_offer(offer);
-        self.store.write_record(Record::Part(part)).await?;
+        let (part, status) = (Part::from_offer(offer), PartStatus::Proposed);
+        (self
+            .store
+            .write_record(Record::Part(Part { status, ..part })))
+        .await?;
         self.parts.lock().insert(part.get_key(), part);
         Ok(())
     }
@@ -283,7 +305,7 @@ impl PaymentHistory {
     pub(crate) fn list_pending_offers(&self) -> Vec<Offer> {
         let parts = self.parts.lock();
         (parts.values())
-            .filter(|part| part.status == PartStatus::Pending)
+            .filter(|part| part.is_pending())
             .map(|part| build_resumed_offer(part.to_record()))
             .collect()
     }
@@ -312,13 +334,13 @@ pub(crate) fn build_resumed_offer(record: PaymentRecord) -> Offer {
 
 impl Part {
     pub fn is_pending(self) -> bool {
-        self.status == PartStatus::Pending
+        matches!(self.status, PartStatus::Pending | PartStatus::Proposed)
     }
 
     /// Tells whether this status of a part says more than that of `known`.
     pub fn supersedes(self, known: &Self) -> bool {
         let rank_status = |status| match status {
-            PartStatus::Pending => 0,
+            PartStatus::Pending | PartStatus::Proposed => 0,
             PartStatus::Unknown => 1,
             PartStatus::Failed => 2,
             PartStatus::Fulfilled => 3,

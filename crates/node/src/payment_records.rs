@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_client::{ClientError, StepRequest};
-use lnquorum_protocol::{Evidence, Operation, PAYMENT_SLOT, PaymentRecord, PaymentRecords};
+use lnquorum_protocol::{Evidence, Operation, PAYMENT_SLOT, PaymentRecord, PaymentRecords, Route};
 
 use crate::channel::{Offer, Outcome};
 use crate::node::Node;
@@ -39,8 +39,10 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
         && entries.any(|entry| entry.parts.contains(&route));
     let is_failed = history.is_part_failed(payment_hash, &route)
         || get_records(node).is_part_failed(payment_hash, route.slot, route.ticket);
+    // No other host knew such a part, so none has kept the channel's evidence that it was never offered.
+    let is_unrecorded = history.is_part_unrecorded(payment_hash, &route);
     let mut outcome = match reported {
-        Outcome::Forgotten if is_failed => Outcome::Released(Evidence::Certified),
+        Outcome::Forgotten if is_failed || is_unrecorded => Outcome::Released(Evidence::Certified),
         _ => reported,
     };
     if matches!(outcome, Outcome::Released(_))
@@ -95,13 +97,19 @@ pub(crate) fn count_uncertified_records(node: &Node) -> usize {
 fn list_uncertified_records(node: &Node) -> Vec<PaymentRecord> {
     let records = get_records(node);
     let mut missing = node.payment_history.list_paid_records();
-    missing.retain(|paid| {
-        records.find_record(paid.payment_hash, paid.route).is_none()
-            && (records.get_evicted())
-                .is_none_or(|evicted| !evicted.filter.may_contain(&paid.payment_hash))
-    });
+    missing.retain(|paid| !may_have_record(&records, paid.payment_hash, paid.route));
     missing.sort_by_key(|paid| paid.route.cltv_expiry);
     missing
+}
+
+/// Tells whether the voters have a record of the part on `route` that has not failed, or may have evicted one.
+pub(crate) fn may_have_record(
+    records: &PaymentRecords,
+    payment_hash: [u8; 32],
+    route: Route,
+) -> bool {
+    records.find_record(payment_hash, route).is_some()
+        || (records.get_evicted()).is_some_and(|evicted| evicted.filter.may_contain(&payment_hash))
 }
 
 async fn certify_records(node: &Node, records: &[PaymentRecord]) {

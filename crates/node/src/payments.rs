@@ -23,7 +23,7 @@ use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
 use crate::node::{Node, check_offer_expiry};
 use crate::payment_history::{RepeatedPayment, build_record, build_resumed_offer};
 use crate::payment_records::{
-    RETRY_DELAY, certify_history, certify_outcome, get_records, submit_table_step,
+    RETRY_DELAY, certify_history, certify_outcome, get_records, may_have_record, submit_table_step,
 };
 use crate::payment_split::{compute_part_range, split_amount};
 
@@ -340,6 +340,9 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
 /// Follows the parts from before the start to their end: those in the history, in a channel, or
 /// in an approved payment or a record.
 pub(crate) async fn resume_payments(node: Arc<Node>) {
+    let recovered = get_records(&node);
+    (node.payment_history)
+        .mark_recorded_parts(|hash, route| may_have_record(&recovered, hash, route));
     let mut resumed_parts = BTreeSet::new();
     let mut resume_part = |offer: Offer| {
         let Route { slot, ticket, .. } = offer.route;

@@ -76,8 +76,11 @@ impl Host {
             tasks: JoinSet::new(),
         };
         if let Some(config) = &directory.config.failover {
+            // A second process in the directory fails here. It would wait for the marker's lock forever.
+            let link = HostLink::open(directory).map_err(HostError::Link)?;
+            let link = link.expect("`directory` has the table [failover]");
             process.mark_fenced(path);
-            host.start_standby(directory, config).await?;
+            host.start_standby(directory, config, link).await?;
         } else if !process.is_marked_fenced() {
             let ledger = Arc::new(follower.clone());
             let client = Client::open(directory, ledger.clone()).await?;
@@ -153,9 +156,8 @@ impl Host {
         &mut self,
         directory: &CoordinatorDirectory,
         config: &FailoverConfig,
+        link: HostLink,
     ) -> Result<(), HostError> {
-        let link = HostLink::open(directory).map_err(HostError::Link)?;
-        let link = link.expect("`directory` has the table [failover]");
         let steps =
             (StepFollower::open(&directory.data_directory).await).map_err(ClientError::Log)?;
         let standby_client = Client::connect(directory).await?;

@@ -1,7 +1,7 @@
 //! Whether the cluster can forward, close and punish now, and what prevents it.
 
 use lnquorum_client::{HtlcRefusal, RefusalScope};
-use lnquorum_failover::{HostState, HostStatus};
+use lnquorum_failover::{HostState, HostStatus, Obstacle};
 use lnquorum_protocol::{MAX_TIP_AGE_S, MIN_BUDGETED_SAT};
 use lnquorum_setup::Name;
 use serde::Serialize;
@@ -176,10 +176,16 @@ impl StatusReport {
     }
 
     fn check_node(&self) -> Option<Problem> {
+        // Such a standby may claim only on command.
+        let lacks_data = (self.failover)
+            .is_some_and(|status| status.this_host.obstacle == Some(Obstacle::Detached));
         (!self.has_active_node).then(|| Problem {
             code: "no_node",
             reason: "no node or gateway is connected to the voters".into(),
-            remedy: "start it, or check its log",
+            remedy: match lacks_data {
+                true => "start the host that was active, or run `takeover` on this one if that host's disk is lost",
+                false => "start it, or check its log",
+            },
             verdicts: [No, Yes, Yes],
         })
     }

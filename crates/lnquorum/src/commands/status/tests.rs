@@ -1,6 +1,7 @@
 //! The first line of the status, for each thing that can be wrong.
 
 use lnquorum_client::{HtlcRefusal, VoterState};
+use lnquorum_failover::{HostState, HostStatus, Obstacle, Role};
 use lnquorum_protocol::{FeeReserveUsage, Limits, MAX_TIP_AGE_S, WatchtowerPass};
 use lnquorum_setup::Name;
 
@@ -205,6 +206,24 @@ fn missing_coordinators_are_reported() {
         [Yes, Limited, Limited],
         &["failing_watchtowers"],
     );
+}
+
+#[test]
+fn standby_that_lacks_data_is_told_to_take_over() {
+    let mut report = build_report();
+    report.has_active_node = false;
+    report.failover = Some(HostStatus {
+        this_host: HostState {
+            role: Role::Standby,
+            epoch: None,
+            degradation: None,
+            obstacle: Some(Obstacle::Detached),
+        },
+        other_host: None,
+        timeout_ms: 750,
+    });
+    let first_line = Diagnosis::from_report(&report).to_string();
+    assert!(first_line.contains("run `takeover`"), "{first_line}");
 }
 
 #[test]

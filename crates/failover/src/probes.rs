@@ -40,10 +40,9 @@ pub(crate) async fn probe_ledger(follower: Follower, process: ProcessState) {
     loop {
         let next_probe_at = Instant::now() + LEDGER_PROBE_INTERVAL;
         process.update_election(|election, now| election.health.start_probe(Resource::Ledger, now));
-        let is_ok = follower.get_rpc().get_tip().await.is_ok() && follower.get_height().is_some();
-        process.update_election(|election, now| {
-            election.health.finish_probe(Resource::Ledger, is_ok, now)
-        });
+        let tip = follower.get_rpc().get_tip().await.ok();
+        let height = follower.get_height().and(tip).map(|tip| tip.height);
+        process.update_election(|election, now| election.finish_ledger_probe(height, now));
         sleep_until(next_probe_at).await;
     }
 }

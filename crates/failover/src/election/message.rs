@@ -14,6 +14,8 @@ pub struct HostMessage {
     pub(crate) requests_claim: bool,
     /// How long the sender has run since it has claimed `state.epoch`, without its stalls.
     pub(crate) epoch_age_ms: u64,
+    /// The height of the sender's bitcoind, unless its last probe has failed.
+    pub(crate) ledger_height: Option<u32>,
     /// The sender's monotonic time.
     pub(crate) time_ms: u64,
     /// The `time_ms` of the last message that the sender has received.

@@ -32,6 +32,8 @@ const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
 const YIELD_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The other host's message counts only while the message that it echoes is younger than this.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(1);
+/// A bitcoind that is further behind the other host's counts as failed. One block can be in transit.
+const MAX_LEDGER_LAG_BLOCKS: u32 = 1;
 /// The most time that one observation shows. A pause of this process, or a step of its clock, thus
 /// expires no timeout.
 const MAX_OBSERVED_STEP: Duration = Duration::from_millis(250);
@@ -70,6 +72,7 @@ pub(crate) struct Election {
     pub is_handover_requested: bool,
     /// Whether an operator waits for this host to become active.
     pub is_takeover_requested: bool,
+    ledger_height: Option<u32>,
     healthy_since: Option<Duration>,
     next_yield_at: Duration,
     /// In the time of [`HostHealth::get_observed_time`].
@@ -109,6 +112,7 @@ impl Election {
             data_state: DataState::Attached,
             is_handover_requested: false,
             is_takeover_requested: false,
+            ledger_height: None,
             healthy_since: None,
             next_yield_at: Duration::ZERO,
             claimed_at: Duration::ZERO,
@@ -163,6 +167,17 @@ impl Election {
             // A smaller quorum could consist of liars and one voter, beside a working predecessor.
             self.phase = Phase::Active { epoch: *epoch };
         }
+    }
+
+    /// Records a probe of the ledger. `height` is `None` if it has failed.
+    ///
+    /// A bitcoind without peers still answers, so only the other host's height shows that it is stale.
+    pub fn finish_ledger_probe(&mut self, height: Option<u32>, now: Duration) {
+        self.ledger_height = height;
+        let other_height = (self.find_fresh_message(now)).and_then(|other| other.ledger_height);
+        let min_height = (other_height.unwrap_or(0)).saturating_sub(MAX_LEDGER_LAG_BLOCKS);
+        let is_ok = height.is_some_and(|height| height >= min_height);
+        self.health.finish_probe(Resource::Ledger, is_ok, now);
     }
 
     /// Records that later epochs leave this process no update quorum.
@@ -277,6 +292,7 @@ impl Election {
             // Each request expires before this process resumes.
             requests_claim: matches!(self.phase, Phase::Yielding { has_stopped: true, deadline, .. } if now + MAX_ECHO_AGE <= deadline),
             epoch_age_ms: (self.health.get_observed_time() - self.claimed_at).as_millis() as u64,
+            ledger_height: self.ledger_height,
             time_ms: now.as_millis() as u64,
             echoed_time_ms: self.other_host.map(|message| message.time_ms),
         }

@@ -321,10 +321,22 @@ fn host_with_a_slow_disk_yields() {
 #[test]
 fn host_without_a_ledger_yields_after_10_s() {
     run_seeds(|world, active| {
-        world.hosts[active].has_ledger = false;
+        world.hosts[active].ledger_height = None;
         world.run_for(9_900);
         require_no_claim(world)?;
         measure_takeover(world, 1 - active, 600)
+    });
+}
+
+#[test]
+fn host_whose_ledger_lags_two_blocks_yields_after_10_s() {
+    run_seeds(|world, active| {
+        world.hosts[1 - active].ledger_height = Some(1);
+        world.run_for(30_000);
+        world.hosts[1 - active].ledger_height = Some(2);
+        world.run_for(9_900);
+        require_no_claim(world)?;
+        measure_takeover(world, 1 - active, 1_500)
     });
 }
 
@@ -342,7 +354,7 @@ fn degraded_host_yields_to_no_unready_standby() {
         let standby = &mut world.hosts[1 - active];
         match world.rng.random_range(0..5) {
             0 => standby.sync_ms = 300,
-            1 => standby.has_ledger = false,
+            1 => standby.ledger_height = None,
             2 => standby.election.data_state = DataState::Detached,
             3 => (standby.links.iter_mut()).for_each(|link| link.requests.cut_until_ms = u64::MAX),
             // The active host hears the standby, which would not hear its request.

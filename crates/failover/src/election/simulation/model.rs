@@ -46,7 +46,7 @@ pub struct Host {
     pub stalls_only_client: bool,
     client_stalled_until_ms: u64,
     pub sync_ms: u64,
-    pub has_ledger: bool,
+    pub ledger_height: Option<u32>,
     /// The ticks in which the process has been yielding.
     pub yielding_ms: u64,
     pub links: Vec<Link>,
@@ -216,7 +216,7 @@ impl Host {
             health.start_probe(Resource::Disk, now);
             self.probe_end_ms = Some(now_ms + self.sync_ms);
             self.next_probe_ms = now_ms + DISK_PROBE_INTERVAL_MS;
-            health.finish_probe(Resource::Ledger, self.has_ledger, now);
+            self.election.finish_ledger_probe(self.ledger_height, now);
         }
     }
 
@@ -257,7 +257,7 @@ impl World {
             stalls_only_client: false,
             client_stalled_until_ms: 0,
             sync_ms: 0,
-            has_ledger: true,
+            ledger_height: Some(0),
             yielding_ms: 0,
             links: (0..voter_count).map(|_| Link::default()).collect(),
             outbox: Pipe::default(),

@@ -1,0 +1,47 @@
+"""After a forced takeover with an empty disk, the other host returns with the trimmed records. The fees must apply again.
+
+With --control the operator then runs `handover`.
+"""
+
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from deployment import retry_until
+from host_pair import HostPair
+from rotation_harness import run_scenario
+
+EXPECTED_FAILURE = "got: base_msat=0"
+
+
+def check_fees(cluster, is_control):
+    def get_base_msat():
+        return json.loads(cluster.run_command(f"fees show --dir {cluster.node_name}"))["default"]["base_msat"]
+
+    def create_invoice(_):
+        return cluster.call_node({"create_invoice": {"amount_msat": 1}})
+
+    cluster.set_up(slot_pool_size=4)
+    hosts = HostPair(cluster)
+    cluster.start_participants([*cluster.voters, "watchtower", "node"])
+    hosts.take_over("node")
+    hosts.start_host("node2")
+    cluster.run_command("fees set --dir node --base-msat 1000 --proportional-ppm 0")
+    hosts.wait_for_ready_standby()
+    # Over three times what the data log keeps of the entries that both hosts have.
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(create_invoice, range(2560)))
+    hosts.wait_for_ready_standby()
+    cluster.stop_processes(["node", "node2"])
+    shutil.rmtree(cluster.directory / "node/data")
+    hosts.start_host("node")
+    hosts.take_over("node")
+    hosts.start_host("node2")
+    hosts.wait_for_ready_standby()
+    if is_control:
+        hosts.hand_over()
+    retry_until(get_base_msat, 3)
+    return get_base_msat() == 1000, "base_msat=1000", f"base_msat={get_base_msat()}"
+
+
+run_scenario(check_fees)

@@ -6,7 +6,7 @@ A model that wrote none of the failover read its code, and then ran 3-of-5 clust
 
 | Find | Cause | Now |
 |---|---|---|
-| After a crash during `pay` and a switch back, `pay` exited with 3 for hashes that were never offered: 22 of 32 concurrent payments. | The part was on one disk and in no voter's record, so the successor let the channel forget its ticket. | A stored part without a record has failed. A part of format 4 never had a record, so new parts have their own status. `switch_back_blocks_unsent_payment` |
+| After a crash during `pay` and a switch back, `pay` exited with 3 for hashes that were never offered: 22 of 32 concurrent payments. | The part was on one disk and in no voter's record, so the successor let the channel forget its ticket. | A stored part without a record at the start has failed. A first fix looked after slot 0 was resumed, when the log may have certified that record. A part of format 4 never had a record, so new parts have their own status. `switch_back_blocks_unsent_payment` |
 | A host whose bitcoind was 40 blocks behind stayed active beside a ready standby. Its new channel never became ready, and `status` was healthy. | The probe asked only whether bitcoind answers. | The hosts exchange their heights. `active_host_keeps_stale_ledger` |
 | A second process in a standby's directory hung without a message. | It waited for the lock of the fenced marker. | It fails on `failover.listen` first. `second_standby_process_hangs` |
 | On a standby that claims only on command, `status` asked to start the node. | One remedy served every missing node. | It names `takeover`. |
@@ -19,7 +19,7 @@ An automatic handover would fix the open find. It was not built, because a copy 
 
 | Promise | Run |
 |---|---|
-| The history equals the peers' records, and nothing is settled twice. | 150 s of forwards, invoices, payments and three closes, under about 30 faults: kills, pauses, wiped hosts, a detached standby, and both hosts active in turn without a link. The 2,959 forwards, 585 invoices and 440 payments had one entry each, with no `correction`, and both hosts had one history. |
+| The history equals the peers' records, and nothing is settled twice. | Two runs of 150 s with forwards, invoices, payments and three closes, under about 50 faults in all: kills, also during copies and merges, pauses, wiped hosts, a detached standby, and both hosts active in turn without a link. The 6,013 forwards, 1,195 invoices and 794 payments matched in count, balance and fees, with no `correction`, and both hosts had one history. |
 | A host that is behind the trimmed log claims only on command, and accepts no paid invoice. | A rolled-back standby and a wiped host, each with a forced takeover and the other's return. |
 | An upgraded node keeps its fees, invoices, payments and history. | Programs of `17c5a26e` with 4,100 invoices, then a pair, a wiped active host, a rotation and a crash. |
 | A rotation and a new node key work with the data log. | A drain that waited 10 s for the voters caused no takeover. A new key cancelled the invoices, and no hash was paid again. |

@@ -31,7 +31,7 @@ Moving the paid record also removed a sync. The node used to write an invoice's 
   and a returning host hands over its outbox. But 40 random takeovers never needed that, and the failure came back.
 - **Its cause was a part that was never offered.** A process crashed while it recorded the part, and its successor, which never saw the record, raised the channel's ticket floor. The record then appeared, from a few voters or from the first host's disk,
   and the channel no longer showed that its ticket was unused. Owning slot 0 at each start voids the voters' copy, but not the one on the disk, so that change was dropped. Taking a missing record as proof of a failure
-  would be wrong for a part of format 4, and could pay twice. The answer is safe, and is a known issue.
+  would be wrong for a part of format 4, and could pay twice. [A later check](failover-check.md) fixed that.
 - **The tests of the election did not wait for a ready standby.** They searched the metrics for `standby_ready 1`, which the help line has too. Nothing noticed until a standby could be incomplete.
 
 ## Options

@@ -51,9 +51,7 @@ fn attached_standby_has_a_preimage_that_the_voters_lack() {
     check_run(DirectedRun::TakeoverBeforePaymentRecord);
 }
 
-/// A known issue in the README.
 #[test]
-#[should_panic(expected = "the outcome of an earlier attempt is not on this node")]
 fn part_that_was_never_offered_can_be_paid_after_a_switch_back() {
     check_run(DirectedRun::SwitchBackToLoggedPaymentRecord);
 }

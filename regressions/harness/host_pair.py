@@ -32,7 +32,8 @@ class HostPair:
         require_true(self.cluster.wait_until_ready(), f"{name} is not active")
 
     def take_over(self, name):
-        require_true(retry_until(lambda: self.cluster.try_command(f"takeover --dir {name}").status == 0), "no takeover")
+        is_done = retry_until(lambda: self.cluster.try_command(f"takeover --dir {name}").status == 0, 120)
+        require_true(is_done, "no takeover")
         self.select_host(name)
 
     def hand_over(self):

@@ -22,15 +22,16 @@ def check_fees(cluster, is_control):
         return cluster.call_node({"create_invoice": {"amount_msat": 1}})
 
     cluster.set_up(slot_pool_size=4)
+    cluster.start_all()
+    cluster.run_command("fees set --dir node --base-msat 1000 --proportional-ppm 0")
+    # A lone host trims with each of these steps, and they append over twice what it keeps.
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(create_invoice, range(2048)))
+    cluster.stop_process("node")
     hosts = HostPair(cluster)
-    cluster.start_participants([*cluster.voters, "watchtower", "node"])
+    hosts.start_host("node")
     hosts.take_over("node")
     hosts.start_host("node2")
-    cluster.run_command("fees set --dir node --base-msat 1000 --proportional-ppm 0")
-    hosts.wait_for_ready_standby()
-    # Over three times what the data log keeps of the entries that both hosts have.
-    with ThreadPoolExecutor(64) as pool:
-        list(pool.map(create_invoice, range(2560)))
     hosts.wait_for_ready_standby()
     cluster.stop_processes(["node", "node2"])
     shutil.rmtree(cluster.directory / "node/data")

@@ -58,7 +58,7 @@ def check_repeated_payments(cluster, is_control):
     hosts.hand_over()
     peers.wait_until_usable(channels)
 
-    retry_until(repeat_payments, interval_s=0.5)
+    retry_until(repeat_payments, 90, 0.5)
     errors = list_errors()
     max_count = max(peers.changes[key].count(("outgoing", "added")) for key in PAYMENT_IDS)
     actual = f"{len(errors)} errors, such as {errors[:1]}, and at most {max_count} offers of a hash"

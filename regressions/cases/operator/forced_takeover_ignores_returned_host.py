@@ -1,4 +1,4 @@
-"""After a forced takeover with an empty disk, the other host returns with the trimmed records. The fees must apply again.
+"""After a forced takeover with an empty disk, the other host returns with the trimmed fees. They must apply again.
 
 With --control the operator then runs `handover`.
 """

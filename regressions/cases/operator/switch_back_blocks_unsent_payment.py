@@ -1,4 +1,4 @@
-"""A host crashes with parts that it has stored and the voters have not. After a switch back, `pay` must pay their hashes.
+"""A host crashes with parts that only its disk has. After a switch back, `pay` must pay their hashes.
 
 With --control the host crashes after its payments have ended.
 """

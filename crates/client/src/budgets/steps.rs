@@ -120,7 +120,7 @@ impl Client {
                 missing.map(|item| ledger.get_account_spend_depth(&item).into_found()),
             );
             let frees_nothing = depths.len() == budget.outputs.len();
-            let can_end = (frees_nothing && budget.has_final_spends(ledger.as_ref()))
+            let can_end = (frees_nothing && budget.may_have_final_spends(ledger.as_ref()))
                 || (is_obsolete && !self.has_paid_close_request(state, budget));
             let can_admit = !budget.is_admitted
                 && !is_obsolete

@@ -30,12 +30,31 @@ impl Budget {
         }
     }
 
-    /// Tells whether each output has a spend at [`END_DEPTH`]. A view that is rebuilt lacks the earlier
-    /// spends. Only an admission shows that such an output has existed, so that it cannot confirm later.
+    /// Returns the height from which no voter admits this budget, or `None` for a retirement.
+    pub(crate) fn get_admission_limit_height(&self) -> Option<u32> {
+        Some((self.get_incoming_htlc()?.cltv_expiry).saturating_add(END_DEPTH))
+    }
+
+    /// Tells whether each output has a spend at [`END_DEPTH`], or can never be admitted.
+    ///
+    /// A rebuilt view lacks the earlier spends, but a view also lacks an output that is created after its
+    /// tip. An admitted output precedes [`Self::get_admission_limit_height`], so an unknown one counts as
+    /// spent only in a view that is [`END_DEPTH`] blocks past that height.
     pub fn has_final_spends(&self, ledger: &dyn LedgerView) -> bool {
+        let is_past_creation = (self.get_admission_limit_height().zip(ledger.get_height()))
+            .is_some_and(|(limit_height, height)| height >= limit_height.saturating_add(END_DEPTH));
+        self.has_spends_at_end_depth(ledger, is_past_creation)
+    }
+
+    /// Tells whether [`Self::has_final_spends`] can hold in a view that has the spends that `ledger` lacks.
+    pub fn may_have_final_spends(&self, ledger: &dyn LedgerView) -> bool {
+        self.has_final_spends(ledger) || self.has_spends_at_end_depth(ledger, self.is_admitted)
+    }
+
+    fn has_spends_at_end_depth(&self, ledger: &dyn LedgerView, is_unknown_spent: bool) -> bool {
         self.outputs.iter().all(|output| {
             let depth = match ledger.get_account_spend_depth(&output.outpoint) {
-                Lookup::Unknown if self.is_admitted => ledger.get_account_scan_depth(),
+                Lookup::Unknown if is_unknown_spent => ledger.get_account_scan_depth(),
                 lookup => lookup.into_found(),
             };
             depth >= Some(END_DEPTH)

@@ -144,12 +144,7 @@ impl Voter {
         context: &Context,
     ) -> Result<Digest, Refusal> {
         let budget = get_budget(state, id)?;
-        // A rebuilt view with an old tip can also lack an output because it precedes its creation.
-        let is_spent = budget.has_final_spends(context.ledger)
-            && self
-                .with_validation_context(context, get_current_height)
-                .is_ok();
-        if !is_spent {
+        if !budget.has_final_spends(context.ledger) {
             let paid_slot = budget.get_paid_slot(state.slot).ok_or(Missing::Ledger)?;
             let paid = self.with_validation_context(context, |validation_context| {
                 validation_context.get_state(paid_slot)
@@ -265,6 +260,11 @@ fn check_budget_terms(
         expires_within(budget, height, ADMISSION_DISTANCE_FACTOR),
         "a budget that expires within twice max_expiry_distance_blocks",
         "a later expiry",
+    )?;
+    Rule::ExpiryMargin.require(
+        Some(height) < budget.get_admission_limit_height(),
+        "fewer than 100 blocks since the expiry",
+        format_args!("height {height}"),
     )?;
     check_funding(state.get_channel()?, validation_context)
 }

@@ -114,6 +114,7 @@ fn spent_budget_ends_100_blocks_after_the_voters_have_rebuilt_their_views() {
     let mut fixture = Fixture::start();
     let [(id, output), (unspent_id, _)] = fixture.back_forward();
     fixture.node.record_close(INCOMING_SLOT).unwrap();
+    fixture.mine_to_height(INCOMING_EXPIRY + 2 * END_DEPTH);
     fixture.replace_views(output.outpoint, true);
     fixture.cluster.ledger.mine(END_DEPTH - 2);
     let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
@@ -122,6 +123,70 @@ fn spent_budget_ends_100_blocks_after_the_voters_have_rebuilt_their_views() {
     let ballot = (fixture.node).collect_end_statements(INCOMING_SLOT, unspent_id);
     assert_withheld(ballot, build_conflict(OUTGOING_SLOT));
     fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
+}
+
+/// Each view has a recent tip and an old scan, but lacks the block that has created the output.
+#[test]
+fn views_that_precede_an_output_do_not_end_its_live_budget() {
+    let mut fixture = Fixture::start();
+    let scan_height = fixture.cluster.ledger.get_height() - END_DEPTH;
+    let [_, (id, output)] = fixture.back_forward();
+    fixture.offer_forward(0).unwrap();
+    fixture.replace_views_from_height(output.outpoint, true, scan_height);
+    let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, build_conflict(OUTGOING_SLOT));
+}
+
+/// Its outputs could otherwise back a forward while a signed maintenance transaction spends them.
+#[test]
+fn views_that_precede_an_output_do_not_end_its_retirement() {
+    let (mut fixture, id) = start_with_unknown_retired_output();
+    assert_withheld(fixture.node.collect_end_statements(0, id), Missing::Ledger);
+}
+
+/// A retirement has no expiry, so a view cannot tell a forgotten spend from a later creation.
+#[test]
+#[should_panic(expected = "known issue: the retirement stays")]
+fn retirement_ends_after_the_voters_have_forgotten_its_spend() {
+    let (mut fixture, id) = start_with_unknown_retired_output();
+    fixture.cluster.ledger.mine(4 * END_DEPTH);
+    (fixture.node.end_budget(0, id)).expect("known issue: the retirement stays");
+}
+
+/// Returns an admitted retirement of an output that no view has, [`END_DEPTH`] blocks after their scans.
+fn start_with_unknown_retired_output() -> (Fixture, BudgetId) {
+    let mut fixture = Fixture::start();
+    let output = fixture.create_output(OUTPUT_SAT);
+    let node = &mut fixture.node;
+    let id = (node.request_budget(0, BudgetTarget::Retirement, vec![output])).unwrap();
+    node.admit_budget(0, id).unwrap();
+    fixture.replace_views(output.outpoint, true);
+    fixture.cluster.ledger.mine(END_DEPTH);
+    (fixture, id)
+}
+
+#[test]
+fn unadmitted_request_with_a_forgotten_spend_ends_200_blocks_after_its_expiry() {
+    let mut fixture = Fixture::start();
+    let output = fixture.create_output(OUTPUT_SAT);
+    let id = fixture.request_output(INCOMING_SLOT, output);
+    fixture.replace_views(output.outpoint, true);
+    fixture.mine_to_height(INCOMING_EXPIRY + 2 * END_DEPTH - 1);
+    let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, build_conflict(INCOMING_SLOT));
+    fixture.cluster.ledger.mine(1);
+    fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
+}
+
+/// Otherwise the output could confirm after the end statements of views that lacked it.
+#[test]
+fn budget_is_not_admitted_100_blocks_after_its_expiry() {
+    let mut fixture = Fixture::start();
+    let output = fixture.create_output(OUTPUT_SAT);
+    let id = fixture.request_output(INCOMING_SLOT, output);
+    fixture.mine_to_height(INCOMING_EXPIRY + END_DEPTH);
+    let ballot = fixture.node.collect_admission_statements(INCOMING_SLOT, id);
+    assert_withheld(ballot, "since the expiry");
 }
 
 /// The node knows the outpoint of an unconfirmed output. It could keep end statements until that backs a

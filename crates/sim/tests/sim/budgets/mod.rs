@@ -179,11 +179,15 @@ impl Fixture {
 
     /// With `is_rebuilt`, each voter's view starts at the tip, which has spent `outpoint`.
     fn replace_views(&self, outpoint: OutPoint, is_rebuilt: bool) {
+        self.replace_views_from_height(outpoint, is_rebuilt, self.cluster.ledger.get_height());
+    }
+
+    fn replace_views_from_height(&self, outpoint: OutPoint, is_rebuilt: bool, height: u32) {
         for host in self.cluster.hosts.iter() {
             host.lock().ledger = Arc::new(LedgerWithSpend {
                 ledger: self.cluster.ledger.clone(),
                 outpoint,
-                height: self.cluster.ledger.get_height(),
+                height,
                 is_rebuilt,
             });
         }

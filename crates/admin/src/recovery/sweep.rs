@@ -136,7 +136,12 @@ impl Recovery {
         );
 
         let recorded = self.client.list_preimages_from(self.devices.len()).await;
-        for (slot, preimages) in recorded.map_err(convert_client_error)? {
+        let recorded = recorded.map_err(convert_client_error)?;
+        let legacy_parts = (self.client).list_legacy_part_preimages(&recorded, self.devices.len());
+        for (part, preimage) in legacy_parts.await.map_err(convert_client_error)? {
+            onchain.add_preimage(part.slot, Some(part.htlc_id), preimage);
+        }
+        for (slot, preimages) in recorded {
             for item in preimages {
                 onchain.add_preimage(slot, item.htlc_id, item.preimage);
             }

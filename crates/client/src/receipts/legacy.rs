@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use lnquorum_channel::Side;
+use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
     LegacyReceipt, LegacyReceiptStage, Publisher, Request, Response, Slot, Source, VoterIndex,
@@ -15,7 +15,7 @@ use super::PaymentHost;
 use crate::Client;
 use crate::error::Result;
 use crate::links::exchange::QuorumRead;
-use crate::preimages::MAX_CONCURRENT_READ_COUNT;
+use crate::preimages::{MAX_CONCURRENT_READ_COUNT, RecordedPreimages};
 
 /// An authentic receipt of format 4 or 5.
 pub(super) struct LegacyPayment {
@@ -37,6 +37,32 @@ impl Client {
             .map(|payment| self.settle_parts(&payment.parts, None, Publisher::Watchtower, host));
         let preimages = try_join_all(Vec::from_iter(attempts)).await?;
         Ok(preimages.iter().all(Option::is_some))
+    }
+
+    /// Returns each part of a payment of format 4 or 5 with its preimage, if `recorded` has that for one part.
+    /// It writes nothing, and needs only `voter_count` voters, so it works in a recovery.
+    ///
+    /// One reporter of a receipt suffices, because the claim of the recorded part reveals the preimage anyway.
+    pub async fn list_legacy_part_preimages(
+        &self,
+        recorded: &RecordedPreimages,
+        voter_count: usize,
+    ) -> Result<BTreeMap<Source, [u8; 32]>> {
+        let mut preimages = BTreeMap::new();
+        for (slot, items) in recorded.iter().filter(|(_, items)| !items.is_empty()) {
+            for (_, receipt) in self.read_legacy_receipts(*slot, voter_count).await? {
+                let header = &receipt.header;
+                let item = items.iter().find(|item| {
+                    compute_payment_hash(&item.preimage) == header.payment_hash
+                        && (header.sources.iter())
+                            .any(|part| part.slot == *slot && Some(part.htlc_id) == item.htlc_id)
+                });
+                if let Some(item) = item.filter(|_| header.stage > LegacyReceiptStage::Accepted) {
+                    preimages.extend(header.sources.iter().map(|&part| (part, item.preimage)));
+                }
+            }
+        }
+        Ok(preimages)
     }
 
     /// Lists the incoming HTLCs that have neither a route nor a removal.

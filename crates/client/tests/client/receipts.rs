@@ -695,6 +695,24 @@ async fn watchtower_completes_a_partly_recorded_payment_of_format_5() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recovery_gets_each_part_of_a_partly_recorded_payment_of_format_5() {
+    let payment = Payment::start().await;
+    let (stage, key) = (LegacyReceiptStage::Released, &payment.cluster.node_key);
+    (payment.store_legacy_receipt(stage, key, &[0, 1, 2, 3, 4])).await;
+    let client = payment.cluster.start_watchtower().await;
+    client.list_records().await.unwrap();
+    let list_preimages = async || {
+        let recorded = client.list_preimages_from(3).await.unwrap();
+        Vec::from_iter((client.list_legacy_part_preimages(&recorded, 3).await).unwrap())
+    };
+    assert_eq!(list_preimages().await, []);
+
+    payment.record_first_part(&[0, 1, 2, 3, 4]);
+    let expected = Vec::from_iter(payment.parts.iter().map(|&part| (part, PREIMAGE)));
+    assert_eq!(list_preimages().await, expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn watchtower_does_not_wait_for_frozen_devices_to_store_a_receipt() {
     let payment = Payment::start_with_receipt().await;
     let freeze = payment.cluster.approve_act(Act::Freeze(Freeze {

@@ -115,6 +115,7 @@ impl Gateway {
             return Ok(());
         };
         let (service, events) = Service::new(client.clone(), self.follower);
+        (service.onchain.get_wallet()).set_data_directory(&self.directory.data_directory);
         let service = Arc::new(service);
         client.spawn_ownership_steps();
         let run_resolver = async {

@@ -127,6 +127,7 @@ pub async fn run_node(
         records,
         node_key: NodeKey::derive(&directory.identity),
     });
+    (handle.node.onchain.get_wallet()).set_data_directory(&directory.data_directory);
     if let Some(link) = host.get_link() {
         handle.serve_standby(link);
     }

@@ -43,6 +43,7 @@ pub mod tracker;
 mod wallet;
 pub mod watchtower;
 mod withdrawal;
+mod withdrawal_files;
 mod withdrawal_tracking;
 
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! The threshold wallet: its accounts, and the plans of funding transactions.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
@@ -18,6 +18,7 @@ use crate::coins::{Coins, Lease, MAX_SELECTED_COUNT, Unconfirmed};
 use crate::daily_fees::DailyFees;
 use crate::fees::compute_fee_sat;
 use crate::tracker::Tracker;
+use crate::withdrawal_files::WithdrawalFiles;
 use crate::{Backend, OnChainError};
 
 /// The smallest taproot output that the mempool accepts.
@@ -40,7 +41,7 @@ pub struct FundingPlan {
     pub fee_sat: u64,
 }
 
-/// The cluster's on-chain wallet. It has one script for each account, and no state outside the ledger.
+/// The cluster's on-chain wallet. It has one script for each account, and stores only unconfirmed withdrawals.
 pub struct Wallet {
     pub(super) backend: Arc<dyn Backend>,
     pub(super) follower: Follower,
@@ -51,6 +52,7 @@ pub struct Wallet {
     pub(super) daily_fees: DailyFees,
     pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Arc<Mutex<HashMap<Txid, Lease>>>,
+    pub(super) withdrawal_files: OnceLock<WithdrawalFiles>,
 }
 
 impl Wallet {
@@ -73,6 +75,7 @@ impl Wallet {
             follower,
             output_shortage: Mutex::default(),
             funding_leases: Arc::default(),
+            withdrawal_files: OnceLock::new(),
         }
     }
 
@@ -122,6 +125,7 @@ impl Wallet {
         let max_fee_sat = limits
             .max_funding_fee_sat
             .saturating_mul(output_count as u64);
+        self.load_withdrawals().await;
         let mut lease = self.coins.lease_inputs([]);
         lease.excluded_outpoints = self.list_withdrawal_inputs(None).into_keys().collect();
         let fee_sat = self

@@ -9,6 +9,7 @@ use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
 use crate::fees::FeeTarget;
+use crate::mempool::find_transaction;
 use crate::tracker::{ChainSnapshot, SpendStatus, SubmitError};
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{OnChainError, Wallet};
@@ -86,6 +87,12 @@ pub enum WithdrawalError {
         /// Why the next one failed.
         cause: Box<Self>,
     },
+}
+
+fn build_write_error(error: std::io::Error) -> OnChainError {
+    OnChainError::Unavailable(format!(
+        "cannot store the withdrawal in the data directory: {error}"
+    ))
 }
 
 fn format_conflict_remedy(transferred_sat: u64) -> String {
@@ -247,6 +254,7 @@ impl Wallet {
     ) -> Result<(), WithdrawalError> {
         let rpc = self.follower.get_rpc();
         let estimate = rpc.get_fee_estimate(TARGET_BLOCKS).await?;
+        self.load_withdrawals().await;
         let mut signed = Vec::new();
         for (part_index, (part, status)) in (0..).zip(withdrawal.parts.iter().zip(statuses)) {
             let replaced = match *status {
@@ -281,6 +289,13 @@ impl Wallet {
             if replaced.is_none() {
                 self.check_unreserved(withdrawal, part)?;
             }
+            // An earlier call may have ended between its broadcast and its write.
+            if let (Some(txid), None) = (replaced, &result)
+                && let Some(transaction) = find_transaction(rpc, txid).await
+            {
+                (self.store_withdrawal(part.account, &transaction).await)
+                    .map_err(build_write_error)?;
+            }
             signed.extend(result.map(|result| (part, status, replaced, result)));
         }
         for (part, status, replaced, (transaction, mut lease)) in signed {
@@ -301,6 +316,7 @@ impl Wallet {
                 1 => lease.record_spend(),
                 _ => lease.record_broadcast(&transaction),
             }
+            (self.store_withdrawal(part.account, &transaction).await).map_err(build_write_error)?;
         }
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! Keeps a withdrawal tracked until it confirms, whichever process has broadcast it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -11,6 +13,7 @@ use lnquorum_protocol::spend::Account;
 use crate::coins::Coins;
 use crate::mempool::find_transaction;
 use crate::tracker::{ConflictPolicy, Restoration, SpendOwner, TrackedSpend};
+use crate::withdrawal_files::WithdrawalFiles;
 use crate::{Role, Wallet};
 
 /// Has the tracker restore a withdrawal while its inputs are free. It leases none, because a claim
@@ -46,6 +49,52 @@ impl Wallet {
         TrackedSpend::new(transaction, ConflictPolicy::Yield, Arc::new(owner))
     }
 
+    /// Stores the withdrawals in `data_directory` from now on, and tracks those that it has.
+    pub fn set_data_directory(&self, data_directory: &Path) {
+        (self.withdrawal_files).get_or_init(|| WithdrawalFiles::new(data_directory));
+    }
+
+    pub(super) async fn store_withdrawal(
+        &self,
+        account: Account,
+        transaction: &Transaction,
+    ) -> io::Result<()> {
+        match self.withdrawal_files.get() {
+            Some(files) => files.store_transaction(account, transaction).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Tracks the withdrawals that any process has stored, and deletes those with a final outcome.
+    /// Call it before [`Self::list_withdrawal_inputs`].
+    pub async fn load_withdrawals(&self) {
+        if let Some(files) = self.withdrawal_files.get()
+            && let Err(error) = self.track_stored_withdrawals(files).await
+        {
+            tracing::warn!(%error, "cannot load the stored withdrawals");
+        }
+    }
+
+    async fn track_stored_withdrawals(&self, files: &WithdrawalFiles) -> io::Result<()> {
+        let final_depth = Some(self.backend.get_limits().confirmation_depth.max(1));
+        for (account, transaction) in files.list_transactions().await? {
+            let is_final = transaction.input.iter().any(|input| {
+                let depth = (self.follower).get_account_spend_depth(&input.previous_output);
+                depth.into_found() >= final_depth
+            });
+            if is_final {
+                files.remove_transaction(&transaction).await?;
+            } else if !self.tracker.is_tracked(transaction.compute_txid()) {
+                let spend = self.build_withdrawal_spend(account, transaction);
+                // It must not displace a tracked transaction that has leased its first input.
+                if spend.get_restoration() == Restoration::Allowed {
+                    self.tracker.load_spend(spend);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the tracked withdrawal that spends each outpoint, except the one with `own_lock_time`.
     /// No funding and no other withdrawal may take these inputs, also while the mempool lacks their spend.
     pub fn list_withdrawal_inputs(&self, own_lock_time: Option<u32>) -> HashMap<OutPoint, Txid> {
@@ -61,7 +110,7 @@ impl Wallet {
         inputs
     }
 
-    /// Looks for untracked withdrawals in the mempool at each block, until the future is dropped.
+    /// Looks for untracked withdrawals in the files and in the mempool at each block, until the future is dropped.
     /// They are from before a restart, or from a command that has exited.
     pub(super) async fn adopt_withdrawals(&self, role: Role) {
         let (mut changes, mut searched_height) = (self.follower.subscribe_changes(), None);
@@ -69,6 +118,7 @@ impl Wallet {
         while role == Role::Node && changes.changed().await.is_ok() {
             let height = (self.follower.get_height()).filter(|_| self.follower.is_balance_known());
             if height.is_some() && height != searched_height {
+                self.load_withdrawals().await;
                 match self.search_withdrawals().await {
                     Ok(()) => searched_height = height,
                     Err(error) => {
@@ -89,6 +139,9 @@ impl Wallet {
                 && let Some(transaction) = find_transaction(self.follower.get_rpc(), txid).await
                 && Withdrawal::LOCK_TIMES.contains(&transaction.lock_time.to_consensus_u32())
             {
+                if let Err(error) = self.store_withdrawal(account, &transaction).await {
+                    tracing::warn!(%txid, %error, "cannot store a withdrawal");
+                }
                 let spend = self.build_withdrawal_spend(account, transaction);
                 self.tracker.adopt_spend(spend).await;
             }

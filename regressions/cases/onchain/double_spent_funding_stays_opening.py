@@ -6,7 +6,7 @@
 from contextlib import suppress
 
 from checks import CheckError
-from onchain_harness import mine_until_confirmed, run_check, start_funding, wait_until
+from onchain_harness import mine_until_confirmed, restart_without_withdrawals, run_check, start_funding, wait_until
 
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
@@ -19,8 +19,7 @@ def check_abandonment(cluster, is_control):
     txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     withdrawal = cluster.call_ledger("getrawtransaction", txid)
     cluster.call_ledger("simevict", txid)
-    # A running node would restore the withdrawal.
-    cluster.restart_node()
+    restart_without_withdrawals(cluster)
     cluster.mine_and_wait(1)
     channel = start_funding(cluster, 1_000_000)
     if is_control:

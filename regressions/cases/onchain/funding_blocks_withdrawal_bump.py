@@ -4,7 +4,7 @@ The funding selects the input while the withdrawal is evicted. --control: withou
 """
 
 from node_harness import run_node_command
-from onchain_harness import run_check, start_funding
+from onchain_harness import restart_without_withdrawals, run_check, start_funding
 
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
@@ -19,8 +19,7 @@ def check_withdrawal(cluster, is_control):
     transaction = cluster.call_ledger("getrawtransaction", txid)
     if not is_control:
         cluster.call_ledger("simevict", txid)
-        # A running node would restore the withdrawal.
-        cluster.restart_node()
+        restart_without_withdrawals(cluster)
         funding_txid = start_funding(cluster, 1_000_000).peer.funding_txid[::-1].hex()
         cluster.kill_participant("node")
         cluster.call_ledger("simevict", funding_txid)

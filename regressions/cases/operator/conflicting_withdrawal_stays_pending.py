@@ -4,6 +4,8 @@ Of three parts, one confirms and the mempool evicts two. Another withdrawal then
 With --control the third part confirms too.
 """
 
+import shutil
+
 from deployment import DESTINATION, run_check
 
 OTHER_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
@@ -16,8 +18,9 @@ def check_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(100_000,) * 257)
     path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
     _, wallet_txid, reserve_txid = run_withdrawal(path).stdout.split()
-    # A running node would keep the inputs for the evicted withdrawal.
+    # A node that runs, or has its files, would keep the inputs for the evicted withdrawal.
     cluster.stop_processes(["node"])
+    shutil.rmtree(cluster.node_directory / "data" / "withdrawals")
     for txid in [reserve_txid] if is_control else [reserve_txid, wallet_txid]:
         cluster.call_ledger("simevict", txid)
     cluster.start_participants(["node"])

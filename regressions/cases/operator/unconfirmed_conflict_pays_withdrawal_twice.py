@@ -4,6 +4,8 @@ The local mempool evicts a withdrawal that a miner still has, and a withdrawal t
 input. With --control that second withdrawal has confirmed before the first is repeated.
 """
 
+import shutil
+
 from deployment import DESTINATION, run_check
 
 OTHER_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
@@ -19,8 +21,9 @@ def check_withdrawal(cluster, is_control):
     path = cluster.approve_act(act)
     txid = run_withdrawal(path).stdout.strip()
     transaction = cluster.call_ledger("getrawtransaction", txid)
-    # A running node would keep the inputs for the evicted withdrawal.
+    # A node that runs, or has its files, would keep the inputs for the evicted withdrawal.
     cluster.stop_processes(["node"])
+    shutil.rmtree(cluster.node_directory / "data" / "withdrawals")
     cluster.call_ledger("simevict", txid)
     cluster.start_participants(["node"])
     assert cluster.wait_until_healthy()

@@ -47,7 +47,7 @@ const START_TIMEOUT: Duration = Duration::from_millis(750);
 pub(crate) struct Service {
     client: Client,
     follower: Follower,
-    onchain: OnChain,
+    pub(crate) onchain: OnChain,
     event_log: EventLog,
     /// Cancelled once the client has recovered, and the resolver has its states.
     started: CancellationToken,

@@ -95,6 +95,7 @@ async fn withdraw_without_node(
         follower,
         OnChainConfig::for_node(),
     );
+    (onchain.get_wallet()).set_data_directory(&directory.data_directory);
     onchain.get_wallet().reserve_certified_fundings(&client);
     let result = onchain.get_wallet().withdraw(approval, now_s).await;
     Ok(result.map_err(ControlError::from)?.txids)

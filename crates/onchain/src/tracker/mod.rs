@@ -105,6 +105,10 @@ impl TrackedSpend {
         self
     }
 
+    pub(crate) fn get_restoration(&self) -> Restoration {
+        self.owner.get_restoration()
+    }
+
     /// Returns the key in [`Tracker::entries`]. Spends with equal keys conflict, so only one is tracked.
     fn get_key(&self) -> Option<OutPoint> {
         self.inputs.first().copied()
@@ -146,6 +150,8 @@ struct Entry {
     /// The height at the last check or submission.
     checked_height: Option<u32>,
     retry_at: Option<Instant>,
+    /// Whether it is from a file, so that this process may not have announced it.
+    is_loaded: bool,
 }
 
 impl Tracker {
@@ -217,6 +223,11 @@ impl Tracker {
         ));
     }
 
+    /// Tracks `spend`, which is from a file, from the next block on.
+    pub(crate) fn load_spend(&self, spend: TrackedSpend) {
+        self.insert_entry(spend, true);
+    }
+
     /// Tells whether `txid` is a version of a tracked transaction.
     pub(crate) fn is_tracked(&self, txid: Txid) -> bool {
         (self.entries.lock().values()).any(|entry| entry.spend.txids.contains(&txid))
@@ -231,7 +242,7 @@ impl Tracker {
     /// nothing if the same versions are tracked.
     pub async fn adopt_spend(&self, spend: TrackedSpend) {
         let is_tracked = (self.entries.lock().get(&spend.get_key()))
-            .is_some_and(|entry| entry.spend.versions == spend.versions);
+            .is_some_and(|entry| !entry.is_loaded && entry.spend.versions == spend.versions);
         if !is_tracked {
             self.track_spend(spend).await;
         }
@@ -271,11 +282,16 @@ impl Tracker {
     /// A spend that is only announced displaces none that is restored. Otherwise the resolver, which
     /// knows one version of a reorganized mutual close, would end the restoration of a later one.
     fn insert_spend(&self, spend: TrackedSpend) -> Arc<TrackedSpend> {
+        self.insert_entry(spend, false)
+    }
+
+    fn insert_entry(&self, spend: TrackedSpend, is_loaded: bool) -> Arc<TrackedSpend> {
         let spend = Arc::new(spend);
         let entry = Entry {
             spend: spend.clone(),
             checked_height: self.follower.get_height(),
             retry_at: None,
+            is_loaded,
         };
         let mut entries = self.entries.lock();
         let is_restored =

@@ -1,0 +1,37 @@
+# A check of the late fixes of format 6
+
+A model that wrote none of the code read these fixes, and tested the finds.
+
+## Finds
+
+| Find | Result | Tests |
+|---|---|---|
+| A voter counted an admitted request's unknown output as spent if its scan was 100 blocks old and its tip at most 3 hours old. Such a tip can precede the output. Views that had gone backward so ended a live budget or a retirement, and the outputs could back a second forward. | Fixed. No budget is admitted from 100 blocks after its incoming expiry, and an unknown output counts only from 200 blocks after it. | `views_that_precede_an_output_do_not_end_its_live_budget`, `views_that_precede_an_output_do_not_end_its_retirement`, `budget_is_not_admitted_100_blocks_after_its_expiry` |
+| An unadmitted budget whose spend the voters had forgotten never ended. | Fixed by the same rule, which needs no admission. | `unadmitted_request_with_a_forgotten_spend_ends_200_blocks_after_its_expiry` |
+| A retirement has no expiry, so that rule does not cover it. | Open. It stays in the state if K voters have forgotten its spend, now also after an admission. A height in the request, which no admitted output may follow, would fix it. | `retirement_ends_after_the_voters_have_forgotten_its_spend` (expected failure) |
+| A restart, or `wallet withdraw` beside a gateway, forgot an evicted withdrawal. | Fixed with one file for each transaction. | `operator/restart_cancels_evicted_withdrawal`, `gateway/command_withdrawal_frees_its_input` |
+| The first version of that fix tracked a stored withdrawal without announcing it, so a repeated command announced nothing. | Fixed before it was used. | `onchain/withdrawal_is_never_announced_again` |
+| A failover also forgets an evicted withdrawal. | Open. The data log could hold the inputs, but the gateway has none, and one withdrawal can exceed its size. | `operator/failover_cancels_evicted_withdrawal` (expected failure) |
+| A recovery claimed only the recorded parts of a format 5 payment. | Fixed. It reads the old receipts from its K devices, and writes nothing. | `recovery_gets_each_part_of_a_partly_recorded_payment_of_format_5` tests the client's read. No test runs `recover sweep` on such a payment. |
+| A node whose bitcoind lags does not fail back a larger forward that has timed out on chain. | Open. | `node/lagging_node_misses_onchain_timeout` (expected failure) |
+
+## Changed tests
+
+- `spent_budget_ends_100_blocks_after_the_voters_have_rebuilt_their_views` now rebuilds the views 200 blocks after the expiry. Before that height the end was unsafe.
+- Five cases restarted the node to make it forget a withdrawal. They now also delete `data/withdrawals`, and their assertions are unchanged: `operator/conflicting_withdrawal_stays_pending`,
+  `operator/unconfirmed_conflict_pays_withdrawal_twice`, `onchain/double_spent_funding_reopens`, `onchain/double_spent_funding_stays_opening` and `onchain/funding_blocks_withdrawal_bump`.
+
+## Read, with no new attempt on real programs
+
+| Fix | Result of the reading |
+|---|---|
+| forwards during a ledger outage, and receipts | The last two finds above. Also, only the node polls the recorded preimages while its bitcoind lags; the gateway reads them at its start. The watchtower still claims upstream. The changes to the gateway's routes were not read whole. |
+| a part's budget in the step that holds it | No find. Anyone with an open invoice's hash can hold a budget for the long stall timeout, within the peer's quota. |
+| the short key search | No new miss. Any K devices include a voter of each opening. A miss needs that one to lie or to be restored without catching up, and 16,384 slots beyond the others' last record without an unspent close. |
+| force closes in a drain | No find. The seals' check reports a failed relay. |
+| the replacement of a superseded payout | No find. After a successful pass it looks again only at the next block, so it misses an old payout that arrives in between and confirms in that block. |
+| pool splits | No find in the devices' rules. The 16 extra outputs raise a claim's cap by their weight, also for a hostile watchtower. The planner was not read. |
+| claims in the tracker | Its guard on the tip's age did not suffice for the first find. No other find. |
+| disjoint recoveries before the first step after an upgrade | Rightly a limit. Each set of K devices must sign its version, and cannot learn of the other. Two signatures do not reveal the key. |
+
+The model of budgets assumes that a view never goes backward, and was not changed.

@@ -98,7 +98,7 @@ Eight reverts ran again on seeds 5000 to 5399. They find entries 2 (seed 5014) a
 ## New bugs
 
 - [An early payout confirms to a superseded destination](bugs/changed_destination_misses_early_payout.md)
-- [Three faults without a loss](bugs/workload_finds_without_loss.md)
+- [Four faults without a loss](bugs/workload_finds_without_loss.md)
 - Open: a withdrawal of an output below `confirmation_depth` exits with 3 for good if a reorganization removes that output. It pays nothing, and the model excuses it.
 - Open, cause unknown: one seed's standby said "may be paid" for an approved payment whose failure an earlier host had reported.
 - [A replaced node records a funding as a withdrawal](bugs/fenced_node_records_funding_as_withdrawal.md)

@@ -23,14 +23,16 @@ impl Service {
         linked_slots: &[Slot],
         dry_run: impl Fn() -> Result<T, ClientError>,
     ) -> CallResult<Result<T, ClientError>> {
-        let mut refreshed = Vec::new();
+        let (mut refreshed, mut tip) = (Vec::new(), None);
         loop {
             let missing = match dry_run() {
                 Err(ClientError::Rejected(Refusal::NotYet(missing))) => missing,
                 result => return Ok(result),
             };
             let error = ClientError::Rejected(missing.into());
-            if refreshed.contains(&missing) {
+            // A view that has changed since its check, as in a reorganization, is checked again.
+            let earlier_tip = std::mem::replace(&mut tip, self.follower.get_tip());
+            if refreshed.contains(&missing) && (missing != Missing::Ledger || earlier_tip == tip) {
                 return Err(CallError::from_action(&error, Action::DropUpdate));
             }
             let is_current = match missing {

@@ -182,7 +182,7 @@ The other changed regression cases were not compared, except for their fee bound
 
 ## Verdicts on the later changes
 
-A second model, which had changed none of these tests, read the diffs of the existing tests from `2af2bd3a` to `77a9cfb5`. Those are the changes for failover, light voters, the pool's splits and the shared Python harness.
+A second model, which had changed none of these tests, read the diffs of the existing tests from `2af2bd3a` to `ca8e02dc`. Those are the changes for failover, light voters, the pool's splits and the shared Python harness.
 
 | Test | Verdict |
 |---|---|
@@ -199,8 +199,21 @@ A second model, which had changed none of these tests, read the diffs of the exi
 | `status_ignores_missing_routing_fees` | A standby now has the fees. `node::data_log` has the report, with the restart and `fees set`. |
 | `empty_fee_reserve_shows_*` | It skips the metrics `lnquorum_failover_*`. The election's tests read `active`, `standby_ready` and `degraded` from a real exporter. |
 | `claim_after_outage` | As strict: the close and the claim still get one block each. |
-| `node::payments`, `evicted_part_fails_paid_payment`, `late_block_misreports_near_expiry`, `cut_links_at_receipt`, both cases of a conflicting withdrawal, `memory_budget` | Only the set-up changed. |
+| `node::payments`, `evicted_part_fails_paid_payment`, `late_block_misreports_near_expiry`, `cut_links_at_receipt`, both cases of a conflicting withdrawal, the three that call `restart_without_withdrawals`, `memory_budget` | Only the set-up changed. |
+| `spent_budget_ends_100_blocks_after_the_voters_have_rebuilt_their_views` | Weaker, because the rule is narrower: it now starts 200 blocks after the expiry. A new test requires that an earlier end is withheld. |
 | `follower`, and the test views that return `Lookup` | As strict. `into_found` joins an absent and an unknown fact, as `Option` did. |
 | `lagging_gateway_refuses_write_off`, `switch_back_funds_forgotten_channel`, `recovery_reports_wrong_destination`, `node_that_keeps_retiring_*`, the four restored cases of the pool, two exemptions of the load check | Stricter. |
 
-The changes inside the simulation's workloads, and the unit tests in `src`, were only skimmed. One exemption is new there: a withdrawal whose input a reorganization has removed may stay pending.
+The changes inside the simulation's workloads, and the unit tests in `src`, were only skimmed. Two exemptions are new there: a withdrawal whose input a reorganization has removed may stay pending, and a recovery may leave outputs below 600 sat.
+
+### Races in the new tests
+
+About 200 runs of some 50 tests of real processes had one process at a time paused at random, for up to 2 to 5 s. Two runs failed, both before these fixes:
+
+| Test | Cause |
+|---|---|
+| `history_equals_the_records_*` | A successor offered a probe, for which the test had no entry. |
+| `disk_that_has_missed_trimmed_records_*` | One `status` had to report the missing fees, although it can miss the node's answer. |
+
+Reading found the others: calls to a restarted node whose channels had not resumed, blocks mined before a restarted watchtower's first close, `takeover` on a host that had not noticed its replacement,
+HAProxy's threads, and a standby in the benchmark that needs 5 s without a slow sync. The cases that sleep after each block first wait for a watchtower's pass, so they stayed. So did the approvals that must be used within 20 s.

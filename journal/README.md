@@ -11,6 +11,8 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Checking merged steps and close ballots](ballot-model.md)
 - [Agreeing on a step before voting on it](step-decisions.md)
 - [Two node processes with one key](failover.md)
+- [Electing the active host](election.md)
+- [What a standby needs, and how it gets it](standby-data.md)
 - [Dialing peers, and the proxy](outbound-connections.md)
 - [Vote-locked outputs, and the rounds of a busy channel](vote-locked-outputs.md)
 - [Evidence that a coordinator can compute alone](forgeable-evidence.md)
@@ -51,6 +53,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Fee outputs: one budget for each HTLC](fee-outputs.md)
 - [Budgets in the coordinator](budget-client.md)
 - [Creating, counting and collecting fee outputs](fee-output-maintenance.md)
+- [Splitting the pool](pool-splits.md)
 - [One tracker for unconfirmed transactions](transaction-tracker.md)
 - [Paying claims from budgets](budget-claims.md)
 - [Who pays on-chain fees](who-pays-fees.md)
@@ -77,6 +80,8 @@ Each entry records one decision, with the options and figures of its time. The [
 
 - [The voter daemon's threads](voter-daemon.md)
 - [The device binary](device-binary.md)
+- [Voters without bitcoind](light-voters.md)
+- [A phone that gets no steps](dormant-voters.md)
 - [The record store](record-store.md)
 - [The layout of peer secrets](secret-layout.md)
 - [Catch-up, the history copy and set-up at 100,000 channels](catch-up.md)
@@ -86,6 +91,7 @@ Each entry records one decision, with the options and figures of its time. The [
 
 - [Approvals, the audit and recovery](operator-tools.md)
 - [Commands that move funds](operator-commands.md)
+- [How many slots a recovery searches](key-search.md)
 - [Making failures visible](silent-failures.md)
 
 ## Performance
@@ -115,6 +121,7 @@ Each entry records one decision, with the options and figures of its time. The [
 
 - [Deterministic simulation](deterministic-simulation.md)
 - [Generated workloads, and 20 reverted fixes](simulated-workloads.md)
+- [The draw of 20 fixed bugs](simulated-workloads-draw.md)
 - [100,000 seeds on 0.4.0](seed-sweep.md)
 - [Attacks by a hostile node](hostile-node.md)
 - [The promise check on separate machines](promise-check.md)
@@ -139,3 +146,5 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of the shares, the incremental watchtower and the shorter rotation](stale-table-review.md)
 - [A check of the fee outputs](fee-outputs-review.md)
 - [Simulating attacks on each rule of the budgets](fee-attacks.md)
+- [A check of the failover](failover-check.md)
+- [A check of light voters](light-voters-check.md)

@@ -43,9 +43,9 @@ pub use node_control::UnknownOutcome;
 
 use clap::CommandFactory;
 use lnquorum_device::commands::{approval, audit, completions, setup, voter};
-use lnquorum_device::process::{
-    LevelFilter, block_on, listen_for_shutdown, start_low_priority_pool,
-};
+#[cfg(feature = "sim")]
+use lnquorum_device::process::listen_for_shutdown;
+use lnquorum_device::process::{LevelFilter, block_on, start_low_priority_pool};
 
 /// Every subcommand of `lnquorum`.
 #[derive(clap::Subcommand)]

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use lnquorum_setup::{CONFIG_FILE, OPERATOR_NAME};
+use lnquorum_storage::{Batch, Store, Table, Watermark};
 use lnquorum_testkit::cluster::{Process, copy_directory};
 use lnquorum_testkit::peers::Resolution;
 use rayon::prelude::*;
@@ -95,6 +96,23 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     files.collect()
 }
 
+/// Tells whether the store at `path` has a commit above its watermark. No response depends on such a
+/// commit, so a store that discards it is correct, but has other content.
+fn has_unfinished_commit(path: &Path) -> bool {
+    let copy = TempDir::new().unwrap();
+    copy_directory(path, copy.path()).unwrap();
+    let read_watermark = || {
+        Watermark::open_file(copy.path().join("WATERMARK"))
+            .unwrap()
+            .1
+    };
+    let finished_count = read_watermark();
+    let mut batch = Batch::default();
+    batch.put(Table(0), b"probe", b"probe".to_vec());
+    Store::open(copy.path()).unwrap().commit(batch).unwrap();
+    read_watermark() > finished_count + 1
+}
+
 /// Copies the directories of all roles. A running process leaves its files as a crash does.
 fn copy_roles(fixture: &mut Fixture) -> TempDir {
     let (cluster, copy) = (&mut fixture.cluster, TempDir::new().unwrap());
@@ -104,7 +122,14 @@ fn copy_roles(fixture: &mut Fixture) -> TempDir {
     for process in PROCESSES {
         let name = cluster.get_name(process);
         match cluster.get_child(process) {
-            Ok(child) => child.run_while_paused(|| copy_role(&name)).unwrap(),
+            Ok(child) => crate::command::wait_until("a copy between two commits", || {
+                let directory = copy.path().join(&name);
+                fs::remove_dir_all(&directory).ok();
+                child.run_while_paused(|| copy_role(&name)).unwrap();
+                let files = list_files(&directory);
+                !(files.iter().filter(|path| path.ends_with("FORMAT")))
+                    .any(|path| has_unfinished_commit(path.parent().unwrap()))
+            }),
             Err(_) => copy_role(&name).unwrap(),
         }
     }

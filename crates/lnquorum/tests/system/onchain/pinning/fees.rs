@@ -128,7 +128,8 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
     let commitment = testbed.force_close(testbed.outgoing).await;
     let mut htlcs =
         Vec::from_iter((2_400..2_403).map(|value_sat| find_output(&commitment, value_sat)));
-    testbed.mine(1).await;
+    // The second block confirms an anchor spend that missed the first, and would hold the only output.
+    testbed.mine_between_passes(2).await;
     testbed.set_flat_feerate(2).await;
     testbed.mine_to_height(expiry).await;
     testbed.wait_for_claim(&htlcs, None).await;

@@ -99,6 +99,7 @@ fn record_stages() -> [FileTree; 3] {
     for name in VOTERS.into_iter().chain(["node"]) {
         // Nothing connects to these addresses.
         let options = InitOptions {
+            is_dormant: false,
             name: name.parse().unwrap(),
             address: Some(format!("{name}.example:9736")),
             listen: None,

@@ -217,3 +217,15 @@ About 200 runs of some 50 tests of real processes had one process at a time paus
 
 Reading found the others: calls to a restarted node whose channels had not resumed, blocks mined before a restarted watchtower's first close, `takeover` on a host that had not noticed its replacement,
 HAProxy's threads, and a standby in the benchmark that needs 5 s without a slow sync. The cases that sleep after each block first wait for a watchtower's pass, so they stayed. So did the approvals that must be used within 20 s.
+
+## Verdicts on the last changes
+
+A third model, which had changed none of these tests, read their diffs. It ran the six Python cases once, and they passed. It did not run the three Rust tests.
+
+| Test | Verdict |
+|---|---|
+| `conflicting_withdrawal_stays_pending`, `unconfirmed_conflict_pays_withdrawal_twice`, `double_spent_funding_reopens`, `double_spent_funding_stays_opening`, `funding_blocks_withdrawal_bump` | As strict. Deleting `data/withdrawals` restores the state that the restart gave before, and fails if that directory is missing. No assertion changed. `restart_cancels_evicted_withdrawal` covers a restart with the files. |
+| `spent_budget_ends_100_blocks_after_the_voters_have_rebuilt_their_views` | Weaker, because the rule is narrower, as above. It keeps its three assertions, with both sides of the 100 blocks. `unadmitted_request_with_a_forgotten_spend_*` has both sides of the 200 blocks, but only for an unadmitted budget. |
+| `pending_split_stalls_payout` | As strict. The second log line only ends a wait, and also follows a replacement. The case still requires exit status 0, and nothing for the superseded destination. |
+| the copies in `accidents::damaged_files` | The same assertions on fewer states. A copy is repeated until no store has a commit above its watermark, so no damage is combined with such a commit. That occurred only by chance, and the old expectation was wrong for it. The store has its own test, `torn_commit_is_discarded_whole`. |
+| `a_chain_of_our_change_leaves_its_first_transaction_replaceable` | As strict. Its set-up mines two blocks instead of one. It still requires one first claim, three timeouts within 3 blocks of the expiry, and the same balance. |

@@ -21,7 +21,7 @@ A model that wrote none of the code read these fixes, and tested the finds.
 - Five cases restarted the node to make it forget a withdrawal. They now also delete `data/withdrawals`, and their assertions are unchanged: `operator/conflicting_withdrawal_stays_pending`,
   `operator/unconfirmed_conflict_pays_withdrawal_twice`, `onchain/double_spent_funding_reopens`, `onchain/double_spent_funding_stays_opening` and `onchain/funding_blocks_withdrawal_bump`.
 
-## Read, with no new attempt on real programs
+## Results of the reading
 
 | Fix | Result of the reading |
 |---|---|
@@ -35,3 +35,29 @@ A model that wrote none of the code read these fixes, and tested the finds.
 | disjoint recoveries before the first step after an upgrade | Rightly a limit. Each set of K devices must sign its version, and cannot learn of the other. Two signatures do not reveal the key. |
 
 The model of budgets assumes that a view never goes backward, and was not changed.
+
+## Attempts on the real programs
+
+A second model, which wrote none of the code, ran variants that the fixes' own tests lack. Each ran once, and only the two finds are cases in the repository.
+
+| Find | Result | Test |
+|---|---|---|
+| A gateway whose bitcoind lags writes off a forward that the next peer has claimed on chain, and signs the incoming HTLC's failure. It sends no `htlc_fulfilled`, although `GetChannel` shows the recorded preimage. | Open, and a loss within `daily_write_off_limit_sat`. A write-off now uses the voters' height, but the events still need the gateway's own view. It could refuse a write-off whose preimage is recorded, and poll the preimages as the node does. | `gateway/lagging_gateway_writes_off_claimed_forward` (expected failure) |
+| `BroadcastFunding` takes the input of an evicted withdrawal that followed `BuildFunding`. The withdrawal never pays. | Open. Only the node's input selection, `ListOutputs` and other withdrawals read `list_withdrawal_inputs`. | `gateway/funding_takes_evicted_withdrawal_input` (expected failure) |
+
+| Fix | Variant | Result |
+|---|---|---|
+| forwards during a ledger outage | The node is killed, and restarts while its bitcoind answers every call with error -28. One forward is claimed on chain meanwhile, and a trimmed one expires. | It fulfills the first and fails the second. |
+| the same, through a lagging gateway | The same forwards. The caller writes off only the trimmed one, 1 block before and 2 blocks after its expiry. | Only the second call succeeds. A watchtower claims the other forward upstream in time. |
+| a part's budget | The peer of the second part withholds its revocation for 36 s. | Both parts fail, and all fee outputs are free afterward. |
+| the same | The node is killed between the step that holds the second part and that revocation. | Both parts are fulfilled. |
+| the short key search | K devices have old disks, and catch up with four current voters. | It searches 16,387 of 17,000 slots, and sweeps both channels. |
+| the same | Only those K devices run. | It searches all slots, and sweeps both channels. |
+| force closes in a drain | A device and a witness are down during the force close of an unfunded channel. The gateway is then killed, in a second run with the loss of its data. | Both rotations complete. The runs do not show whether the relay or the voters' catch-up delivered the close. |
+| superseded payouts | The old payouts are evicted, the estimate rises to 40 sat/vB, and they return after the new sweep's first pass. | They stay for the 12 s before the next block, as the reading predicted. After an empty block they are replaced, and the old address gets nothing. |
+| evicted withdrawals | A bumped withdrawal is evicted while the node is down, and `wallet withdraw` sends another. Later a reorganization removes the first after a restart, and the mempool refuses it. | The second exits with 3 both times. The first pays once, and its file is deleted. |
+| pool splits | One pool output pays for 28 equal forwards, or for 12 with different amounts and expiries. Blocks take 150 sat/vB, and both watchtowers are killed at every block. | Each forward is claimed by its expiry. |
+| claims in the tracker | The only watchtower is killed after it has submitted the close, and again after the HTLC transaction. Blocks take only what its next process announces. | The claim confirms 9 blocks before the expiry. |
+
+These were not tried: the four gaps in receipts, a key search that must find a slot beyond its margin, a drain with funded channels, a pool split under a reorganization or a pin, keyed anchors, and `SignFunding` with an evicted withdrawal's input.
+No variant ran on programs without its fix, so a pass does not show that the variant needs the fix.

@@ -61,3 +61,10 @@ A second model, which wrote none of the code, ran variants that the fixes' own t
 
 These were not tried: the four gaps in receipts, a key search that must find a slot beyond its margin, a drain with funded channels, a pool split under a reorganization or a pin, keyed anchors, and `SignFunding` with an evicted withdrawal's input.
 No variant ran on programs without its fix, so a pass does not show that the variant needs the fix.
+
+## Fixes of the two finds in the gateway
+
+- A write-off first reads the slot's recorded preimages, and is refused if one fits. The gateway still sends no `htlc_fulfilled` while its bitcoind lags.
+- `BroadcastFunding` and `SignFunding` refuse an input of a tracked withdrawal. Only the first has a case.
+
+Both cases failed before the fixes, and pass with them. Nobody independent has checked these fixes.

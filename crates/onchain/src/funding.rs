@@ -209,6 +209,7 @@ impl Wallet {
                 "another transaction in the mempool spends input {outpoint} of the funding"
             )));
         }
+        self.check_withdrawal_conflict(&plan.inputs).await?;
         let request = SpendRequest {
             purpose: Purpose::Funding(vec![slot]),
             wallet_inputs: plan.inputs.clone(),

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_ledger::{LedgerView, RpcError};
 use lnquorum_protocol::Withdrawal;
-use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::spend::{Account, WalletInput};
 
+use crate::OnChainError;
 use crate::coins::Coins;
 use crate::mempool::find_transaction;
 use crate::tracker::{ConflictPolicy, Restoration, SpendOwner, TrackedSpend};
@@ -108,6 +109,21 @@ impl Wallet {
             }
         }
         inputs
+    }
+
+    /// Refuses a funding whose `inputs` include one of a withdrawal, which the mempool may lack.
+    pub async fn check_withdrawal_conflict(
+        &self,
+        inputs: &[WalletInput],
+    ) -> Result<(), OnChainError> {
+        self.load_withdrawals().await;
+        let reserved = self.list_withdrawal_inputs(None);
+        match (inputs.iter()).find_map(|input| reserved.get_key_value(&input.outpoint)) {
+            Some((outpoint, txid)) => Err(OnChainError::Refused(format!(
+                "withdrawal {txid} spends input {outpoint} of the funding"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Looks for untracked withdrawals in the files and in the mempool at each block, until the future is dropped.

@@ -1,4 +1,4 @@
-"""BroadcastFunding takes the input of an evicted withdrawal, for which Withdraw has returned OK.
+"""BroadcastFunding must not take the input of an evicted withdrawal, for which Withdraw has returned OK.
 
 The withdrawal is proposed between BuildFunding and BroadcastFunding. With --control nothing is evicted.
 """
@@ -9,7 +9,6 @@ from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from node_harness import poll_until
 from peer import NODE
 
-EXPECTED_FAILURE = r"got: 0 sat after BroadcastFunding OK"
 AMOUNT_SAT = 100_000
 
 

@@ -1,4 +1,4 @@
-"""A gateway whose bitcoind gets no blocks writes off a forward that the next peer has claimed on the ledger.
+"""A gateway whose bitcoind gets no blocks must not write off a forward that the next peer has claimed on the ledger.
 
 A watchtower has recorded the preimage, but no `htlc_fulfilled` arrives. The caller therefore writes the forward off
 2 blocks after its expiry, and fails the incoming HTLC. With --control the bitcoind has no fault.
@@ -13,7 +13,6 @@ from ledger_faults import FaultyLedger
 from onchain_harness import ClaimingChannel
 from peer import NODE, PEER, build_addition
 
-EXPECTED_FAILURE = r"got: no event, write-off OK, failure OK"
 AMOUNT_MSAT = 9_000_000
 
 

@@ -43,8 +43,10 @@ def check_relay(cluster, is_control):
     wait_until(lambda: cluster.get_spend(txid, htlc["vout"]), "a claim in the mempool")
     time.sleep(2)
     first_counts = submission_counts.copy()
+    encoded_outpoint = (bytes.fromhex(txid)[::-1] + htlc["vout"].to_bytes(4, "little")).hex()
     for _ in range(30):
-        relayed = list(submission_counts.copy() - first_counts)
+        # A maintenance of the fee outputs can be submitted at any time.
+        relayed = [encoded for encoded in submission_counts.copy() - first_counts if encoded_outpoint in encoded]
         cluster.call_ledger("simminetransactions", relayed[-1:])
         if height := cluster.get_spend(txid, htlc["vout"]).get("height"):
             break

@@ -178,7 +178,9 @@ impl Service {
             fee_sat: request.fee_sat,
             account: Account::Wallet,
         };
-        let reserved = self.onchain.get_wallet().list_funding_inputs();
+        let wallet = self.onchain.get_wallet();
+        (wallet.check_withdrawal_conflict(&spend.wallet_inputs)).await?;
+        let reserved = wallet.list_funding_inputs();
         for input in &spend.wallet_inputs {
             if let Some(txid) = reserved
                 .get(&input.outpoint)

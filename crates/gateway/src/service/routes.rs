@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use lnquorum_channel::Side;
+use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::Origin;
 use lnquorum_protocol::{
     Act, Channel, Evidence, LiveHtlc, Missing, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
@@ -75,6 +75,16 @@ impl Service {
                         route.cltv_expiry,
                     )?;
                 }
+                // While the gateway's bitcoind lags, only a watchtower sees the next peer's claim.
+                let is_fulfilled = (self.client.read_preimages(slot).await?.iter()).any(|item| {
+                    item.htlc_id.is_none_or(|id| id == htlc_id)
+                        && compute_payment_hash(&item.preimage) == live.htlc.payment_hash
+                });
+                Rule::FailBack.require(
+                    !is_fulfilled,
+                    "a write-off of an HTLC without a preimage",
+                    format_args!("HTLC {htlc_id}, whose recorded_preimage is in GetChannel"),
+                )?;
                 write_offs.push((Source { slot, htlc_id }, route.amount_msat));
             }
         }

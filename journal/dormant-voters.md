@@ -35,6 +35,15 @@ Only the chosen one was built. Four waits activate the voter when they are late:
 - With a debug build on an overloaded machine, at 20 changes a second, a phone that dials three coordinators and changes its address every two minutes transferred 16 MB a day and wrote nothing. The other devices transferred 10 to 15 GB and wrote 38 GB.
   The benchmark's new address is only a new port, with a connection that ends on the phone's side and goes silent on the other.
 
+## Release build
+
+One run each at `749ecaa1`, with 32 EPYC vCPUs. [Performance](../docs/performance.md#dormant-phone) has the method.
+
+- In 30 s of `peak.toml`, with a new address every 10 s, the dormant phone transferred 57 MB a day, wrote nothing, and peaked at 33 MiB. As an active voter with a bitcoind it transferred 139 GB, wrote 258 GB, and peaked at 86 MiB.
+  The p99 was 103 and 107 ms. The host was contended, so that difference shows nothing. `dormant_phone.toml`, with a new address every 120 s, was not run.
+- In `dormant_activation.toml`, no forward completed for 31,414 ms, and 747 of 6,943 arrivals were refused. The history check passed. The run was not profiled, so the share of the 10 Mbit/s link in that time is unknown.
+  A debug build with 200 channels and 20 changes a second had stopped for 5.6 s.
+
 ## The build for aarch64
 
 CI cannot use rustup, and conda-forge had that target only up to Rust 1.94, so two `if let` guards were rewritten. The debug build takes 12 core-minutes on an overloaded machine, and the test under qemu-user 7 s.

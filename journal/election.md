@@ -59,6 +59,20 @@ On the virtual clock, with 1,000 seeds of 2-of-N and 3-of-N and round trips of 2
 
 The soak had no claim in 167 hours, in which the active process lost its quorum about 24,000 times. Nor had 1,000 runs in which its only quorum included all liars, and the standby suffered every fault.
 
+With real processes, one run each of `node_faults.toml` and `handover.toml`, on release build `77a9cfb5` and an idle machine with 32 EPYC vCPUs:
+
+| Fault | Longest time without a completed forward, ms | Refused forwards |
+|---|---|---|
+| crash | 1,131 | 107 |
+| pause | 1,114 | 39 |
+| partition | 1,134 | 53 |
+| slow disk | 872 | 58 |
+| one-way partition | 1,953 | 77 |
+| `handover` | 312 | 28 |
+
+No HTLC or channel failed, and no update was lost. In one run of `large_takeover.toml`, all 100,000 channels were usable after 6,520 ms, which meets the target of 10,000.
+The busiest 1,000 took 6,518 ms and **missed** their target of 3,000, because all channels start at once.
+
 ## Several bitcoinds
 
 Sending each call to the first server that answers would mix two chains in one look-up, and let a lagging server undo a confirmed spend. A vote among servers needs three.

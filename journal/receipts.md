@@ -51,6 +51,15 @@ With `--part-sat 10000`, each part needs a budget. These medians of one part are
 | The step that holds a part of an open invoice requests its budget | 41 to 44 ms | That removed both steps, but a trace still showed an idle 20 ms. |
 | The wait for the admitted state sends `Adopt` instead of `Commit` | 23 to 27 ms | The link delays a lone certificate by 20 ms, and a voter its acknowledgement by 16 ms. |
 
+Release builds on a machine with 32 EPYC vCPUs gave these medians, in ms:
+
+| Payment | Runs | `17c5a26e` | Format 6 |
+|---|---|---|---|
+| 1 part of 1,000 sat | three, alternating | 15.3 | 14.1 at `77a9cfb5` |
+| 1 part of 10,000 sat | three, alternating | 17.4 | 16.8 at `77a9cfb5` |
+| 1 part of 10,000 sat | one, of 8 payments | 16.2 (15.5-18.0) | 13.1 (12.0-14.2) at `749ecaa1` |
+| 16 parts of 10,000 sat | one, of 8 payments | 28.8 (23.5-31.0) | 20.3 (18.9-21.8) at `749ecaa1` |
+
 The gateway does not know its caller's invoices, so its parts still take the two steps. A part that its payer leaves revocable is now barred, after 30 s.
 
 ## What a starting process reads

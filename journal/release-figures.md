@@ -56,3 +56,16 @@ Medians and ranges of three alternating runs.
 
 With 20 ms to every voter, on a loaded machine, the gateway example's medians were 78 ms (library), 68 (`UpdateChannel`) and 141 (four calls).
 At `7aca376`, `rotation_ms` was 2,948 and 3,145 with 2,000 channels, with 9 refusals each.
+
+## An earlier build of format 6
+
+Medians and ranges of three alternating runs with 32 EPYC vCPUs, in ms:
+
+| Workload | Figure | `17c5a26e` | `929d59f9` |
+|---|---|---|---|
+| `slow_device` | p50 | 91 (91-92) | 83 (82-84) |
+| | p99 | 597 (591-600) | 139 (137-141) |
+| | p99 of a whole forward | 1,434 (1,411-1,435) | 358 (355-366) |
+| `backed_forwards` | p50 | 90 (90-91) | 84 (84-85) |
+| | p99 | 575 (557-582) | 140 (140-142) |
+| | p99 of a whole forward | 1,367 (1,338-1,436) | 369 (366-373) |

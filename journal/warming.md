@@ -38,6 +38,7 @@ Debug builds, 3,000 channels and 60 arrivals/s, each on 8 cores of a machine at 
 | **paced by the delay** | 60 | 26 | 34 | 29 | 29 | 22 | 51 | 44 | 38 |
 
 The slowest forward took 1,141 and 345 ms. `workloads/restart.toml` has the full size, which this comparison did not run.
+In one run of it, on release build `77a9cfb5` and an idle machine with 32 EPYC vCPUs, forwards were slow for 2.5 s. The 59 s above were on 4 shared cores, so the two are not comparable.
 
 The cost is that warming takes longer under load: at the lowest rate, 8 minutes for 20,000 channels.
 

@@ -120,3 +120,12 @@ Budgets masked four injected defects, which 130 seeds then missed.
 | `tip_age`, `unbounded_fee_inputs` | probably the budget's admission, and its inputs | no search; each keeps its directed test |
 
 The slowest others ended at seeds 124 (`one_term_sum`), 100 (`no_small_forward_limit`) and 80 (`no_invoice_receipts`, `lookup_error_stales_view`). All had ended by seed 53 before.
+
+## 1,500 unused seeds
+
+At `076c3c2f`, seeds 100000 to 101499 took 163 s on 32 cores, so 20,000 would take about 36 minutes. Two failed, and neither is diagnosed:
+
+| Seed | Violation | What the log shows |
+|---|---|---|
+| 100949 | A channel is not usable at the end. | 2-of-3 without witnesses, with a liar. Epochs ending in 2048, 2050 and 2049 were accepted in that order, and the second was fenced. A node then retries all channels with "the client is shut down"; it may be a replaced one. |
+| 101167 | `BuildFunding` returned `InvalidArgument`: "slot 6 is not reserved". | Not read. |

@@ -60,5 +60,6 @@ Each failed about one full run in three, and passed alone.
 | A flipped bit at the end of a journal's log gave other content. | By reading: the process was paused between a commit and its watermark. No response depends on that commit, so the store may discard it. | The test copies a process between two commits. |
 | No timeout of three small HTLCs was broadcast. | From the log: the watchtower's anchor spend missed the commitment's block, and held the pool's only output. 76 runs under load had not reproduced it. | The test confirms that spend first. The delay remains in the product, and the README lists it. |
 | A claim seemed never to be announced again. | From the log: the case mined the last resubmitted transaction, which was a new maintenance. | It mines the resubmitted spend of the HTLC. |
+| A fixture's first opening failed with "the peer is not connected". | By reading: the fixture waited for the node's count of peers, which can precede a peer's reading of `init`. | It waits for both sides. |
 
 Wrong guess: the first refusal came from an index of budgets that was not yet built. A log line at each of the three refusals showed the channel's phase in 6 of 6 cases.

@@ -212,12 +212,15 @@ impl Fixture {
         self.commands = peers.commands.clone();
         let events = self.events.clone();
         events.lock().unwrap().clear();
+        let (connected_sender, has_connected) = tokio::sync::watch::channel([false; 2]);
         tokio::spawn(async move {
             while let Some(event) = peers.events.recv().await {
                 match event.kind {
                     EventKind::Channel { channel_id, event } => {
                         events.lock().unwrap().push((channel_id, event))
                     }
+                    EventKind::Connected => connected_sender
+                        .send_modify(|flags| flags[event.peer_index as usize] = true),
                     EventKind::OpenFailed { reason, .. } => {
                         eprintln!("a peer's open_channel failed: {reason}")
                     }
@@ -226,6 +229,11 @@ impl Fixture {
             }
             drop(peers);
         });
+        // The node can count a peer that has not yet read its `init`, and so refuses commands.
+        wait_until("both peers to have the node's init", async || {
+            (*has_connected.borrow() == [true; 2]).then_some(())
+        })
+        .await;
         self.wait_for_peer_count(2).await;
     }
 

@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, consensus};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Action, ClientError};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{HtlcPreimage, Rule, Slot};
+use lnquorum_protocol::{HtlcPreimage, Rule, Slot, SlotState};
 
 use super::Service;
 use super::slot::require_channel;
@@ -24,7 +24,7 @@ impl Service {
         request: proto::ChannelRequest,
     ) -> CallResult<proto::Channel> {
         let slot = request.slot;
-        self.require_state(slot)?;
+        self.read_reserved_state(slot).await?;
         // A watchtower closes without the gateway, so only the voters know.
         let (record, ()) =
             tokio::try_join!(self.client.read_record(slot), self.client.confirm_epoch())?;
@@ -69,17 +69,22 @@ impl Service {
         request: proto::RecordPreimageRequest,
     ) -> CallResult<proto::RecordPreimageResponse> {
         let preimage = parse_bytes("preimage", &request.preimage)?;
-        let state = self.require_state(request.slot)?;
-        let channel = require_channel(&state)?;
-        let build_item = |htlc_id| HtlcPreimage { htlc_id, preimage };
-        let candidates = (channel.htlcs.iter().chain(&channel.replaced_htlcs))
-            .map(|live| build_item(request.htlc_id.or(Some(live.htlc.id))));
-        let preimages = Vec::from_iter(channel.select_incoming_preimages(candidates));
-        Rule::HtlcPreimage.require(
-            !preimages.is_empty(),
-            "the preimage of an incoming HTLC",
-            "another value",
-        )?;
+        let select_preimages = |state: &SlotState| -> CallResult<_> {
+            let channel = require_channel(state)?;
+            let build_item = |htlc_id| HtlcPreimage { htlc_id, preimage };
+            let candidates = (channel.htlcs.iter().chain(&channel.replaced_htlcs))
+                .map(|live| build_item(request.htlc_id.or(Some(live.htlc.id))));
+            let preimages = Vec::from_iter(channel.select_incoming_preimages(candidates));
+            Rule::HtlcPreimage.require(
+                !preimages.is_empty(),
+                "the preimage of an incoming HTLC",
+                "another value",
+            )?;
+            Ok(preimages)
+        };
+        let state =
+            self.read_checked_state(request.slot, |state| select_preimages(state).map(drop));
+        let preimages = select_preimages(&*state.await?)?;
         match self.store_preimages(request.slot, &preimages).await {
             Ok(()) => Ok(proto::RecordPreimageResponse {}),
             Err(error @ ClientError::Rejected(_)) => Err(error.into()),

@@ -4,10 +4,11 @@ use bitcoin::{Script, consensus};
 use lnquorum_channel::{ClosingVariant, Side};
 use lnquorum_client::peer_rules::{build_closing_proposal, check_shutdown};
 use lnquorum_client::{Action, ClientError, ClosingNonce, Origin};
-use lnquorum_protocol::{Closing, Operation, Phase, Rule};
+use lnquorum_protocol::{Closing, Operation, Phase};
 
 use super::Service;
 use super::cancellation::run_to_completion;
+use super::slot::require_commitment;
 use crate::error::{CallError, CallResult};
 use crate::parse::parse_nonce;
 use crate::proto::{self, sign_mutual_close_request::Outputs};
@@ -116,12 +117,9 @@ impl Service {
         &self,
         request: proto::ChannelRequest,
     ) -> CallResult<proto::SignedTransaction> {
-        let state = self.require_state(request.slot)?;
-        Rule::CommitmentOrder.require(
-            state.get_newest_local_commitment().is_some(),
-            "a validated commitment",
-            "none",
-        )?;
+        let state = self
+            .read_checked_state(request.slot, require_commitment)
+            .await?;
         // From here on, some voters may have recorded the request, so the resolver finishes the close.
         let _guard = scopeguard::guard((), |()| {
             (self.onchain).continue_close(self.client.get_state(request.slot).unwrap_or(state))

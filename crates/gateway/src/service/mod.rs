@@ -136,6 +136,7 @@ impl Service {
         &self,
         _: proto::ListChannelsRequest,
     ) -> CallResult<proto::ListChannelsResponse> {
+        self.finish_setup_steps().await?;
         self.client.confirm_epoch().await?;
         let states = self.client.list_states();
         Ok(proto::ListChannelsResponse {

@@ -7,7 +7,6 @@ use lnquorum_protocol::{LocalUpdate, PartStatus, Refusal, Rule, Slot, Source, Up
 use tokio::time::timeout;
 
 use super::Service;
-use super::slot::require_channel;
 use crate::error::{CallError, CallResult};
 use crate::parse::parse_bytes;
 use crate::proto;
@@ -26,7 +25,7 @@ impl Service {
             htlc_id: part.htlc_id,
         }));
         for part in &parts {
-            require_channel(&*self.require_state(part.slot)?)?;
+            self.read_channel_state(part.slot).await?;
         }
         for part in parts.iter().take(lnquorum_protocol::MAX_RECEIPT_PART_COUNT) {
             if self.client.plan_ownership_step(part.slot).is_some() {
@@ -95,7 +94,7 @@ impl Service {
     /// Returns the client's decision on the slot's latest state. It holds the slot's lock only for that.
     async fn try_accept_part(&self, source: Source) -> CallResult<Result<(), ClientError>> {
         let slot = source.slot;
-        require_channel(&*self.require_state(slot)?)?;
+        self.read_channel_state(slot).await?;
         // A signed commitment may lack the HTLC, and its close can block the slot's lock for good.
         let check_open = || {
             let is_open = !self.client.has_close_request(slot);

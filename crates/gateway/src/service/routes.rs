@@ -92,7 +92,7 @@ impl Service {
     }
 
     /// Returns the operations for those of `changes` that `channel` still lacks.
-    pub(super) fn plan_route_changes(
+    pub(super) async fn plan_route_changes(
         &self,
         channel: &Channel,
         changes: &[proto::RouteChange],
@@ -100,7 +100,7 @@ impl Service {
         let changes = (changes.iter()).map(|change| plan_route_change(channel, change));
         let mut operations = Vec::new();
         for operation in select_operations(changes.collect::<CallResult<_>>()?) {
-            self.check_ticket(&operation)?;
+            self.check_ticket(&operation).await?;
             let bar = match operation {
                 Operation::UnrouteHtlc { htlc_id, .. }
                     if !self.is_release_listed(channel, htlc_id) =>
@@ -173,7 +173,7 @@ impl Service {
         if is_applied {
             self.client.confirm_epoch().await?;
         } else {
-            self.check_ticket(&operation)?;
+            self.check_ticket(&operation).await?;
             let operations = vec![operation];
             if let Operation::UnroutePayment { route, .. } = operations[0] {
                 let dry_run = || self.client.dry_run(PAYMENT_SLOT, &operations);
@@ -195,13 +195,13 @@ impl Service {
 
     /// A used ticket can never be offered, and its release may be forgotten. A replay that routed
     /// to it again could leave an HTLC that can never be failed. So could a slot without a channel.
-    fn check_ticket(&self, operation: &Operation) -> CallResult<()> {
+    async fn check_ticket(&self, operation: &Operation) -> CallResult<()> {
         let (Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. }) =
             operation
         else {
             return Ok(());
         };
-        let state = self.require_state(route.slot)?;
+        let state = self.read_channel_state(route.slot).await?;
         Ok(Rule::ForwardOnce.require(
             require_channel(&state)?.tickets.is_unused(route.ticket),
             "an unused ticket",

@@ -7,7 +7,7 @@ use lnquorum_client::{
 };
 use lnquorum_crypto::PublicNonce;
 use lnquorum_onchain::OnChain;
-use lnquorum_protocol::{Backing, Channel, Operation, Refusal, Slot, SlotState, Update};
+use lnquorum_protocol::{Backing, Channel, Operation, Refusal, Rule, Slot, SlotState, Update};
 use tokio::sync::OwnedMutexGuard;
 
 use super::Service;
@@ -36,13 +36,14 @@ pub(super) struct LockedSlot<'a> {
 }
 
 impl Service {
+    /// Returns the known state. A call's first read uses [`Self::read_checked_state`] instead.
     pub(super) fn require_state(&self, slot: Slot) -> CallResult<Arc<SlotState>> {
         (self.client.get_state(slot))
             .ok_or_else(|| CallError::from_argument(format!("slot {slot} is not reserved")))
     }
 
     pub(super) async fn lock_slot(&self, slot: Slot) -> CallResult<LockedSlot<'_>> {
-        self.require_state(slot)?;
+        self.read_reserved_state(slot).await?;
         let lock = self.slots.lock().entry(slot).or_default().clone();
         let mut locked = LockedSlot {
             memory: lock.lock_owned().await,
@@ -68,6 +69,11 @@ pub(super) fn require_channel(state: &SlotState) -> CallResult<&Channel> {
             state.slot
         ))
     })
+}
+
+pub(super) fn require_commitment(state: &SlotState) -> CallResult<()> {
+    let has_commitment = state.get_newest_local_commitment().is_some();
+    Ok(Rule::CommitmentOrder.require(has_commitment, "a validated commitment", "none")?)
 }
 
 impl LockedSlot<'_> {

@@ -116,7 +116,9 @@ impl Service {
             let transition = self.dry_run_steps(slot, &received, &own, &[]).await?;
             let state = transition.map_or(slot.state.clone(), |transition| transition.state);
             let channel = state.get_channel()?;
-            let operations = self.plan_route_changes(channel, &parts.route_changes)?;
+            let operations = self
+                .plan_route_changes(channel, &parts.route_changes)
+                .await?;
             linked_slots.extend(
                 (operations.iter()).filter_map(|operation| find_linked_slot(channel, operation)),
             );

@@ -210,21 +210,19 @@ impl Fixture {
             .await;
     }
 
-    /// Opens the channel on the outpoint that `fund` returns for the funding output.
-    pub async fn open_channel_with(
+    async fn reserve_slot(&mut self) {
+        let request = proto::NewChannelRequest {
+            request_id: vec![1],
+        };
+        self.slot = call_twice!(self, new_channel, request).unwrap().slot;
+    }
+
+    /// Sets [`Self::setup`] for the outpoint that `fund` returns for the funding output.
+    pub async fn prepare_setup(
         &mut self,
         terms: ChannelOptions,
         fund: impl AsyncFnOnce(&Self, &Opening, bitcoin::TxOut) -> bitcoin::OutPoint,
     ) {
-        self.slot = call_twice!(
-            self,
-            new_channel,
-            proto::NewChannelRequest {
-                request_id: vec![1]
-            }
-        )
-        .unwrap()
-        .slot;
         let state = self.read_state().await;
         let mut funding_output = None;
         let capture_output = |output| {
@@ -268,6 +266,16 @@ impl Fixture {
             counterparty_first_point: opening.remote_point.to_compressed().into(),
             ..Default::default()
         };
+    }
+
+    /// Opens the channel on the outpoint that `fund` returns for the funding output.
+    pub async fn open_channel_with(
+        &mut self,
+        terms: ChannelOptions,
+        fund: impl AsyncFnOnce(&Self, &Opening, bitcoin::TxOut) -> bitcoin::OutPoint,
+    ) {
+        self.reserve_slot().await;
+        self.prepare_setup(terms, fund).await;
         call_twice!(self, setup_channel, self.setup.clone()).unwrap();
         self.validate_commitment(Vec::new(), Vec::new()).await;
         self.sign_commitment(Vec::new()).await.unwrap();

@@ -26,23 +26,32 @@ const AMOUNT_MSAT: u64 = 5_000_000;
 const INCOMING_EXPIRY: u32 = 400;
 const PREIMAGE: [u8; 32] = [7; 32];
 
-/// Calls until the result is not `UNAVAILABLE`, then once more, and returns the second result.
-macro_rules! call_twice {
+/// Calls until the result is not `UNAVAILABLE`.
+macro_rules! call_until_final {
     ($fixture:expr, $method:ident, $request:expr) => {{
         let request = $request;
         let mut signer = $fixture.signer.clone();
-        let mut first = signer.$method(request.clone()).await;
+        let mut result = signer.$method(request.clone()).await;
         for _ in 0..1200 {
-            if !first
+            if !result
                 .as_ref()
                 .is_err_and(|status| status.code() == Code::Unavailable)
             {
                 break;
             }
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            first = signer.$method(request.clone()).await;
+            result = signer.$method(request.clone()).await;
         }
-        let second = signer.$method(request).await;
+        result.map(tonic::Response::into_inner)
+    }};
+}
+
+/// Calls until the result is not `UNAVAILABLE`, then once more, and returns the second result.
+macro_rules! call_twice {
+    ($fixture:expr, $method:ident, $request:expr) => {{
+        let request = $request;
+        let first = call_until_final!($fixture, $method, request.clone());
+        let second = $fixture.signer.clone().$method(request).await;
         assert_eq!(
             first.as_ref().err().map(Status::code),
             second.as_ref().err().map(Status::code)

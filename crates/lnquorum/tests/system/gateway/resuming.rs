@@ -1,8 +1,15 @@
 //! `GetChannel` has all that a node with an empty disk needs.
 
+use std::time::Duration;
+
+use lnquorum_testkit::link::{LinkConditions, ShapedLink};
+
 use super::contract::{build_closing, build_offer};
 use super::*;
 use crate::node::fixture::wait_until;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const VOTER_COUNT: u8 = 7;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_disk_suffices_to_retransmit_a_commitment() {
@@ -164,4 +171,54 @@ async fn replaced_gateway_does_not_report_a_payment_as_removed() {
     let _replaced_server = fixture.start_successor().await;
     receive_htlc(&mut fixture, PREIMAGE).await;
     assert_code(replaced.update_payment(removal).await, Code::Unavailable);
+}
+
+/// Restarts the gateway with an empty disk, behind new links to all voters. Dropping `links` first
+/// discards the certificate of the last step, which is in transit for half of [`ROUND_TRIP`].
+async fn restart_without_certificate(fixture: &mut Fixture, links: &mut Vec<ShapedLink>) {
+    let conditions = LinkConditions {
+        round_trip: ROUND_TRIP,
+        ..LinkConditions::default()
+    };
+    links.clear();
+    for voter in 0..VOTER_COUNT {
+        let address = fixture.cluster.get_voter_address(voter);
+        let link = ShapedLink::start(address, conditions, 0).unwrap();
+        (fixture.cluster.set_dial_address(voter, link.get_address())).unwrap();
+        links.push(link);
+    }
+    fixture.restart_gateway(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answered_step_is_visible_after_its_certificate_is_lost() {
+    let (mut fixture, mut links) = (Fixture::start().await, Vec::new());
+    restart_without_certificate(&mut fixture, &mut links).await;
+
+    let request = proto::NewChannelRequest {
+        request_id: vec![1],
+    };
+    fixture.slot = call_until_final!(fixture, new_channel, request)
+        .unwrap()
+        .slot;
+    restart_without_certificate(&mut fixture, &mut links).await;
+    let slot = fixture.slot;
+    let build = proto::BuildFundingRequest {
+        slot,
+        counterparty_funding_key: fixture.peer.derive_point(0).to_compressed().into(),
+        ..Default::default()
+    };
+    call_twice!(fixture, build_funding, build).unwrap();
+
+    let fund = async |_: &Fixture, _: &_, _| bitcoin::OutPoint::new(Hash::all_zeros(), 0);
+    fixture.prepare_setup(ChannelOptions::default(), fund).await;
+    call_until_final!(fixture, setup_channel, fixture.setup.clone()).unwrap();
+    restart_without_certificate(&mut fixture, &mut links).await;
+    let listing = call_until_final!(fixture, list_channels, proto::ListChannelsRequest {});
+    assert_eq!(listing.unwrap().slots, [slot]);
+
+    let validation = fixture.build_validation(Vec::new(), Vec::new()).await;
+    call_until_final!(fixture, validate_holder_commitment, validation).unwrap();
+    restart_without_certificate(&mut fixture, &mut links).await;
+    call_twice!(fixture, force_close, proto::ChannelRequest { slot }).unwrap();
 }

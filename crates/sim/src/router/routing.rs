@@ -480,6 +480,10 @@ impl ChannelTask {
             return Ok(false);
         }
         let is_fail_back = matches!(change, Change::UnrouteHtlc(_) | Change::WriteOffHtlc(_));
+        let written_off_id = match change {
+            Change::WriteOffHtlc(htlc_id) => Some(htlc_id),
+            _ => None,
+        };
         match call!(
             self.router,
             call_once,
@@ -494,6 +498,12 @@ impl ChannelTask {
             }
             Err(status) if status.code() == Code::Aborted => Err(status),
             Err(status) => {
+                if let Some(htlc_id) = written_off_id
+                    && status.code() == Code::FailedPrecondition
+                    && self.adopt_recorded_preimage(htlc_id).await?
+                {
+                    return Ok(false);
+                }
                 // The caller would drop the fail-back, and the peer would have to close.
                 (self.router.simulation).record_result(Property::Answer.require(
                     !is_fail_back || status.code() == Code::Unavailable,
@@ -505,6 +515,19 @@ impl ChannelTask {
                 Ok(false)
             }
         }
+    }
+
+    /// Marks the forward of the incoming HTLC `htlc_id` as fulfilled if `GetChannel` has its preimage,
+    /// for which the gateway refuses a write-off. Returns whether it has.
+    async fn adopt_recorded_preimage(&mut self, htlc_id: u64) -> Result<bool, Status> {
+        self.refresh_view().await?;
+        let fulfillment = (self.handle.view.borrow().htlcs.iter())
+            .find(|htlc| !htlc.is_offered && htlc.id == htlc_id)
+            .and_then(|htlc| htlc.route.zip(htlc.recorded_preimage[..].try_into().ok()));
+        if let Some((route, preimage)) = fulfillment {
+            (self.router).set_stage(route.ticket, OfferStage::Fulfilled(preimage));
+        }
+        Ok(fulfillment.is_some())
     }
 
     fn build_route_request(&self, change: Change) -> proto::UpdateRoutesRequest {

@@ -123,9 +123,9 @@ The slowest others ended at seeds 124 (`one_term_sum`), 100 (`no_small_forward_l
 
 ## 1,500 unused seeds
 
-At `076c3c2f`, seeds 100000 to 101499 took 163 s on 32 cores, so 20,000 would take about 36 minutes. Two failed, and neither is diagnosed:
+At `076c3c2f`, seeds 100000 to 101499 took 163 s on 32 cores, so 20,000 would take about 36 minutes. Two failed:
 
 | Seed | Violation | What the log shows |
 |---|---|---|
-| 100949 | A channel is not usable at the end. | 2-of-3 without witnesses, with a liar. Epochs ending in 2048, 2050 and 2049 were accepted in that order, and the second was fenced. A node then retries all channels with "the client is shut down"; it may be a replaced one. |
+| 100949 | A channel is not usable at the end. | An error of the simulation. Peer 1 had left a fenced host for the other. Both hosts then crashed, only the first restarted, and the peer kept dialing the second. It now tries the other address; `RestartWithSplitPeers` is the directed run. Two first guesses were wrong: the fenced epoch was the lower one, and "the client is shut down" came from tasks of crashed processes, which outlive them only in the simulation. |
 | 101167 | `BuildFunding` returned `InvalidArgument`: "slot 6 is not reserved". | Not read. |

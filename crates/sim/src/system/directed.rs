@@ -49,6 +49,8 @@ pub enum DirectedRun {
     TakeoverBeforePaymentRecord,
     /// Only a crashed node's log has a part's record. The other host forwards, and the first one returns.
     SwitchBackToLoggedPaymentRecord,
+    /// Peer 1 has moved to the other host. Both hosts crash, and only the first restarts.
+    RestartWithSplitPeers,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -101,6 +103,13 @@ impl System {
                 self.rotate_after_hidden_payment_record().await
             }
             DirectedRun::DormantVoter(event) => self.execute_dormancy_run(event).await,
+            DirectedRun::RestartWithSplitPeers => {
+                self.nodes.start_node(1).await?;
+                self.nodes.move_peer(1, 1);
+                self.nodes.crash_all_nodes();
+                self.nodes.start_node(0).await?;
+                self.wait_until_settled().await
+            }
             DirectedRun::HtlcAfterStart => {
                 self.nodes.crash_node(0, false);
                 sleep(PROPOSAL_TIME).await;

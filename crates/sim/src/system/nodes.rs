@@ -303,9 +303,12 @@ impl Nodes {
 
     /// Returns the peer's end of a new connection, or `None` if its node is down.
     pub fn connect_peer(&self, peer_index: u32) -> Option<DuplexStream> {
-        // A fenced node has closed its port, so the peer tries the other address.
+        // A fenced or stopped node has closed its port, so the peer tries the other address.
         let host = self.get_host(peer_index);
-        if self.is_fenced(host) && !self.is_fenced(1 - host) && self.router.is_none() {
+        let has_failed_over = self.is_fenced(host) && !self.is_fenced(1 - host);
+        // The operator restarts only the host of peer 0.
+        let is_abandoned = self.hosts[host].borrow().process.is_none() && host != self.get_host(0);
+        if (has_failed_over || is_abandoned) && self.router.is_none() {
             self.move_peer(peer_index, 1 - host);
         }
         let (host, connections) = self.routes.borrow()[peer_index as usize].clone();

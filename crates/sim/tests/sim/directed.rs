@@ -40,6 +40,11 @@ fn rotation_keeps_the_record_of_an_offered_part() {
 }
 
 #[test]
+fn peer_of_a_stopped_host_reconnects_to_the_restarted_one() {
+    check_run(DirectedRun::RestartWithSplitPeers);
+}
+
+#[test]
 fn htlc_right_after_a_start_is_resolved_without_a_close_or_a_loss() {
     check_run(DirectedRun::HtlcAfterStart);
 }

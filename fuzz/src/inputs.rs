@@ -267,6 +267,7 @@ fn parse_text(text: &str) {
         text.parse::<lnquorum_node::control::PeerUri>(),
         text.parse::<lnquorum_node::control::PeerAddress>(),
         text.parse::<lnquorum_console::audit::Colluders>(),
+        lnquorum_node::control::parse_batch_file(text),
         lnquorum_console::parse_devices(text),
         parse_hex::<32>(text),
         Participant::check_address(text),

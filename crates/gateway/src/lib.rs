@@ -3,6 +3,7 @@
 mod credentials;
 mod error;
 mod format;
+mod introspection;
 mod listener;
 mod parse;
 mod service;
@@ -118,8 +119,10 @@ impl Gateway {
         (service.onchain.get_wallet()).set_data_directory(&self.directory.data_directory);
         let service = Arc::new(service);
         client.spawn_ownership_steps();
+        let (routes, health_reporter) = introspection::build_routes().await;
         let run_resolver = async {
             let _resolver = service.start(events).await;
+            introspection::report_health(&health_reporter, &client).await;
             std::future::pending().await
         };
         let serve = async {
@@ -128,6 +131,7 @@ impl Gateway {
                 .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
                 .max_concurrent_streams(MAX_CONCURRENT_CALL_COUNT);
             Ok(server
+                .add_routes(routes)
                 .add_service(SignerServer::from_arc(service.clone()))
                 .serve_with_incoming(incoming)
                 .await?)

@@ -9,6 +9,7 @@ pub mod control;
 mod data_log;
 mod failure_reason;
 mod fee_policy;
+mod funding;
 mod invoices;
 mod legacy;
 mod load;

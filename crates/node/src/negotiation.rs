@@ -1,5 +1,6 @@
 //! The peer's messages about a channel that is being opened, and has no task yet.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub(crate) struct Negotiation {
     /// Weak, so that `receiver` ends when the connection drops its senders.
     sender: mpsc::WeakSender<Box<Message>>,
     receiver: mpsc::Receiver<Box<Message>>,
+    /// What [`Self::check_peer_error`] has taken from `receiver`.
+    early_messages: VecDeque<Message>,
 }
 
 impl Negotiation {
@@ -40,6 +43,7 @@ impl Negotiation {
             last_channel_id: temporary_id,
             sender: sender.downgrade(),
             receiver,
+            early_messages: VecDeque::new(),
         };
         negotiation.add_channel_id(node, temporary_id)?;
         Ok(negotiation)
@@ -79,18 +83,34 @@ impl Negotiation {
     }
 
     pub async fn receive_reply(&mut self, duration: Duration) -> Result<Message, ControlError> {
-        let reply = timeout(duration, self.receiver.recv()).await.map_err(|_| {
-            ControlError::Unavailable(format!("the peer did not answer within {duration:?}"))
-        })?;
-        match reply.map(|message| *message) {
-            Some(Message::Error(error)) => Err(ControlError::Refused(format!(
-                "the peer sent error: {}",
-                format_peer_reason(&error.data)
-            ))),
-            Some(message) => Ok(message),
-            None => Err(ControlError::Unavailable(
-                "the peer has disconnected".into(),
-            )),
+        let reply = match self.early_messages.pop_front() {
+            Some(message) => Some(message),
+            None => (timeout(duration, self.receiver.recv()).await)
+                .map_err(|_| {
+                    ControlError::Unavailable(format!(
+                        "the peer did not answer within {duration:?}"
+                    ))
+                })?
+                .map(|message| *message),
+        };
+        reject_peer_error(reply.ok_or_else(build_disconnection_error)?)
+    }
+
+    /// Fails if the peer has sent `error` since its last reply. Other messages stay queued.
+    pub fn check_peer_error(&mut self) -> Result<(), ControlError> {
+        for _ in 0..MAX_QUEUED_MESSAGE_COUNT {
+            if let Ok(message) = self.receiver.try_recv() {
+                self.early_messages.push_back(reject_peer_error(*message)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the peer has disconnected, or has sent `error` for all its channels.
+    pub fn check_connection(&self) -> Result<(), ControlError> {
+        match self.connection.is_closed() || self.receiver.is_closed() {
+            true => Err(build_disconnection_error()),
+            false => Ok(()),
         }
     }
 
@@ -100,6 +120,9 @@ impl Negotiation {
         let mut negotiations = self.connection.negotiations.lock();
         for channel_id in self.channel_ids.drain(..) {
             negotiations.remove(&channel_id);
+        }
+        for message in self.early_messages.drain(..) {
+            handle.receive_message(node, &self.connection, message);
         }
         while let Ok(message) = self.receiver.try_recv() {
             handle.receive_message(node, &self.connection, *message);
@@ -114,6 +137,20 @@ impl Drop for Negotiation {
             negotiations.remove(channel_id);
         }
     }
+}
+
+fn reject_peer_error(message: Message) -> Result<Message, ControlError> {
+    match message {
+        Message::Error(error) => Err(ControlError::Refused(format!(
+            "the peer sent error: {}",
+            format_peer_reason(&error.data)
+        ))),
+        message => Ok(message),
+    }
+}
+
+fn build_disconnection_error() -> ControlError {
+    ControlError::Unavailable("the peer has disconnected".into())
 }
 
 /// Queues `message` for the negotiation of `channel_id`. Returns it if there is none.

@@ -18,6 +18,7 @@ use crate::close_requests::CloseRequests;
 use crate::control::Event;
 use crate::data_log::DataLogKeeper;
 use crate::fee_policy::FeePolicies;
+use crate::funding::Fundings;
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
 use crate::payment_history::PaymentHistory;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub limits: NodeLimits,
     pub registry: Registry,
     pub reservations: Reservations,
+    pub fundings: Fundings,
     pub invoices: Invoices,
     pub receiver: PaymentReceiver,
     pub payments: Payments,
@@ -91,6 +93,25 @@ impl Node {
         let is_congested = self.step_load.is_congested();
         self.find_overload()
             .or(is_congested.then_some(HtlcRefusal::SlowSteps))
+    }
+
+    /// Returns the metrics that only the node knows, each a name with its help text and its value.
+    pub fn read_gauges(&self) -> Vec<(&'static str, &'static str, i64)> {
+        let handles = self.registry.list_channels();
+        let usable_count = handles.iter().filter(|handle| handle.is_usable()).count();
+        let peer_count = self.registry.list_connections().len();
+        vec![
+            (
+                "connected_peers",
+                "Peers with a connection",
+                peer_count as i64,
+            ),
+            (
+                "usable_channels",
+                "Ready channels whose peer is connected",
+                usable_count as i64,
+            ),
+        ]
     }
 
     pub fn publish_event(&self, event: Event) {

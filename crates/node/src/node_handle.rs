@@ -17,6 +17,7 @@ use crate::accounting::scan_blocks;
 use crate::channel::ChannelTask;
 use crate::control::{self, ControlError, Request};
 use crate::data_log;
+use crate::funding::Fundings;
 use crate::invoices::receive_payments;
 use crate::load::StepLoad;
 use crate::monitor;
@@ -73,6 +74,7 @@ impl NodeHandle {
             onchain,
             registry: Registry::default(),
             reservations: Reservations::new(&parts.limits),
+            fundings: Fundings::default(),
             invoices: parts.records.invoices,
             payments: Payments::default(),
             payment_history: parts.records.payment_history,
@@ -89,6 +91,10 @@ impl NodeHandle {
             target_feerate_per_kw: AtomicU32::new(0),
             unrebuilt_slot_count: AtomicUsize::new(1),
             unresumed_slot_count: AtomicUsize::new(0),
+        });
+        let weak_node = Arc::downgrade(&node);
+        (node.client).set_node_gauges(move || {
+            (weak_node.upgrade()).map_or_else(Vec::new, |node| node.read_gauges())
         });
         let (rebuilt_sender, rebuilt) = watch::channel(false);
         let handle = Self {

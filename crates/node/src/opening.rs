@@ -1,31 +1,32 @@
-//! Channel establishment up to the first commitments, as funder and as fundee.
+//! Channel establishment up to the first commitments: as fundee, and what that shares with the funder.
+
+mod batch;
+mod funder;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use bitcoin::ScriptBuf;
 use lnquorum_channel::wire::{
-    AcceptChannel, ChannelId, Features, FundingCreated, FundingSigned, Message, OpenChannel,
+    AcceptChannel, ChannelId, Features, FundingSigned, Message, OpenChannel,
     PartialSignatureWithNonce, PublicNonceBytes,
 };
-use lnquorum_channel::{CommitmentFormat, FundingKey, PartyConfig, PartyKeys, Side};
+use lnquorum_channel::{CommitmentFormat, PartyConfig, PartyKeys, Side};
 use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Limits, Opening, OpeningParameters, Operation, SlotState, get_party_keys};
+use lnquorum_setup::{NodeId, NodeLimits};
 use tokio::time::timeout;
 
-use crate::channel::{
-    ChannelTask, Note, REPLY_TIMEOUT, build_wire_signature, compute_affordable_feerate,
-    parse_nonce, parse_peer_signatures,
-};
-use crate::control::{ControlError, OpenRequest, OpenedChannel};
-use crate::monitor::estimate_commitment_feerate;
+pub(crate) use self::batch::open_batch;
+pub(crate) use self::funder::{open_channel, parse_feerate};
+use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse_peer_signatures};
+use crate::control::ControlError;
 use crate::negotiation::Negotiation;
 use crate::node::Node;
-use crate::peer::Connection;
-use crate::reservations::{SlotLease, find_push_slot, lease_slot};
-use lnquorum_onchain::{FundingPlan, OnChainError};
+use crate::peer::{Connection, PeerId};
+use crate::reservations::{SlotLease, lease_slot};
 
 const DUST_LIMIT_SAT: u64 = 354;
 /// How long a funder may take to build its transaction, as when a person signs a PSBT.
@@ -72,6 +73,7 @@ async fn accept_channel(
             request.chain_hash
         )));
     }
+    check_admission(&node.limits, &connection.peer_id, request.funding_sat)?;
     let format = CommitmentFormat::from_initial_feerate(request.feerate_per_kw);
     let peer_nonce = check_channel_type(
         request.feerate_per_kw,
@@ -105,7 +107,7 @@ async fn accept_channel(
         keys,
         first_per_commitment_point,
         upfront_shutdown_script: ScriptBuf::new(),
-        channel_type: Some(Features::build_channel_type(format)),
+        channel_type: request.channel_type.clone(),
         next_local_nonce: Some(nonce),
     });
 
@@ -162,213 +164,24 @@ async fn accept_channel(
     Ok(())
 }
 
-/// Opens and funds a channel with a connected peer.
-pub(crate) async fn open_channel(
-    node: &Arc<Node>,
-    request: OpenRequest,
-) -> Result<OpenedChannel, ControlError> {
-    let connection = node.registry.find_connection(&request.peer_id);
-    let connection = connection.ok_or_else(|| {
-        ControlError::Unavailable(format!(
-            "peer {} is not connected",
-            hex::encode(request.peer_id)
-        ))
-    })?;
-    let push_approval = crate::control::decode_approval(&request.push_approval)?;
-    let limits = &node.client.get_settings().limits;
-    node.client.check_daily_fee_limit(request.funding_sat)?;
-    let format = select_format(&connection, limits, request.funding_sat)?;
-    let target_feerate_per_kw = match format.has_commitment_fee() {
-        true => Some(
-            estimate_commitment_feerate(node)
-                .await
-                .ok_or_else(|| ControlError::Unavailable("the ledger gives no feerate".into()))?,
-        ),
-        false => None,
-    };
-    let open_height = get_open_height(node).await?;
-    let (mut slot, push_msat) = match &push_approval {
-        Some(approval) => find_push_slot(node, approval)?,
-        None => (lease_slot(node, false).await?, 0),
-    };
-    let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
-    let local_config = build_local_config(
-        node,
-        limits,
-        format,
-        request.funding_sat,
-        limits.max_dust_limit_sat,
-    );
-    let temporary_channel_id = ChannelId(node.client.generate_randomness());
-    // The peer has not named its terms yet, and most likely asks for the same reserve.
-    let spare_sat = (request.funding_sat.saturating_sub(push_msat.div_ceil(1000)))
-        .saturating_sub(local_config.channel_reserve_sat);
-    let feerate_per_kw = target_feerate_per_kw.map_or(0, |target| {
-        target
-            .min(compute_affordable_feerate(spare_sat, 0))
-            .max(limits.min_feerate_per_kw)
-    });
-    let terms = OpeningParameters {
-        funder: Side::Local,
-        funding_sat: request.funding_sat,
-        push_msat,
-        feerate_per_kw,
-        local_config,
-        remote_config: local_config,
-    };
-    terms.check(limits)?;
-    let mut negotiation = Negotiation::new(node, &connection, temporary_channel_id)?;
-    connection.send_message(OpenChannel {
-        chain_hash: node.get_chain_hash(),
-        temporary_channel_id,
-        funding_sat: request.funding_sat,
-        push_msat,
-        feerate_per_kw,
-        config: local_config,
-        keys,
-        first_per_commitment_point,
-        channel_flags: 0,
-        upfront_shutdown_script: ScriptBuf::new(),
-        channel_type: Some(Features::build_channel_type(format)),
-        next_local_nonce: Some(nonce),
-    });
-
-    let negotiate = async {
-        let Message::AcceptChannel(accepted) = negotiation.receive_reply(REPLY_TIMEOUT).await?
-        else {
-            return Err(ControlError::Refused("expected accept_channel".into()));
-        };
-        let peer_nonce = check_channel_type(
-            feerate_per_kw,
-            &accepted.channel_type,
-            &accepted.next_local_nonce,
-        )?;
-        OpeningParameters {
-            remote_config: accepted.config,
-            ..terms
-        }
-        .check(limits)?;
-        let funding_key = FundingKey::new(&keys.funding_key, &accepted.keys.funding_key)
-            .map_err(|error| ControlError::Refused(error.to_string()))?;
-        let output = TxOut {
-            value: Amount::from_sat(request.funding_sat),
-            script_pubkey: funding_key.build_script_pubkey(),
-        };
-        let plan = node.onchain.get_wallet().plan_funding(vec![output]).await?;
-        let opening = Opening {
-            peer_id: request.peer_id,
-            open_height,
-            funder: Side::Local,
-            funding_outpoint: OutPoint::new(plan.txid, 0),
-            funding_sat: request.funding_sat,
-            push_msat,
-            push_approval,
-            feerate_per_kw,
-            local_config,
-            remote_config: accepted.config,
-            remote_keys: accepted.keys,
-            remote_point: accepted.first_per_commitment_point,
-        };
-        let result = fund_channel(
-            node,
-            &connection,
-            &mut slot,
-            &mut negotiation,
-            opening,
-            peer_nonce,
-            &plan,
-        )
-        .await;
-        result.inspect_err(|_| node.onchain.get_wallet().cancel_funding(&plan))
-    };
-    let result = negotiate.await;
-    let (opened, broadcast_result) = result.inspect_err(|error| {
-        connection.send_error(negotiation.get_channel_id(), &error.to_string())
-    })?;
-    broadcast_result.map_err(|error| {
-        ControlError::Pending(format!(
-            "channel {} is not funded; the node retries until `channel close --force`: {error}",
-            opened.channel_id
-        ))
-    })?;
-    Ok(opened)
-}
-
-/// Exchanges the first signatures, and also returns the result of signing and broadcasting the
-/// funding. Once our commitment is certified it returns `Ok`, because the channel's task repeats a
-/// broadcast that fails here.
-async fn fund_channel(
-    node: &Arc<Node>,
-    connection: &Arc<Connection>,
-    slot: &mut SlotLease<'_>,
-    negotiation: &mut Negotiation,
-    opening: Opening,
-    peer_nonce: PublicNonce,
-    plan: &FundingPlan,
-) -> Result<(OpenedChannel, Result<(), OnChainError>), ControlError> {
-    let channel_id = ChannelId::from_funding_outpoint(&opening.funding_outpoint);
-    let _guard = node
-        .registry
-        .begin_opening(channel_id)
-        .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
-    let step = submit_opening(
-        node,
-        slot,
-        vec![Operation::Open(Box::new(opening)), build_first_signing()],
-        peer_nonce,
-    )
-    .await?;
-    let signature = get_first_signature(step).await?;
-    // The peer refuses `funding_created` under the temporary id, and accepts it under the final one.
-    let temporary_channel_id = negotiation.get_channel_id();
-    negotiation.add_channel_id(node, channel_id)?;
-    connection.send_message(FundingCreated {
-        temporary_channel_id,
-        funding_txid: plan.txid,
-        funding_output_index: 0,
-        signature,
-    });
-    let Message::FundingSigned(signed) = negotiation.receive_reply(REPLY_TIMEOUT).await? else {
-        return Err(ControlError::Refused("expected funding_signed".into()));
-    };
-    let note = Note {
-        funding_plan: Some(plan.clone()),
-        ..Note::default()
-    };
-    let operations = vec![plan.build_operation(), build_first_hold(&signed.signature)?];
-    let step = node
-        .client
-        .submit(StepRequest {
-            slot: slot.state.slot,
-            operations,
-            note: note.encode(),
-            peer_nonce: None,
-        })
-        .await
-        .map_err(|error| match error.is_retryable() {
-            // The step may be logged, and then a node that finishes it funds the channel.
-            true => ControlError::Pending(format!("channel {channel_id} may still open: {error}")),
-            false => error.into(),
-        })?;
-    let handle = (node.registry)
-        .insert_channel(step.state, node.client.get_time())
-        .expect("a state that holds a commitment has a channel");
-    negotiation.finish(node, &handle);
-    let result = (node.onchain.get_wallet())
-        .broadcast_funding(plan, handle.slot)
-        .await;
-    ChannelTask::spawn_opened(
-        node.clone(),
-        handle,
-        connection.clone(),
-        note,
-        result.is_ok(),
-    );
-    let opened = OpenedChannel {
-        channel_id,
-        funding_txid: plan.txid,
-    };
-    Ok((opened, result))
+/// Applies the operator's conditions for a channel that `peer_id` funds.
+fn check_admission(
+    limits: &NodeLimits,
+    peer_id: &PeerId,
+    funding_sat: u64,
+) -> Result<(), ControlError> {
+    if (limits.allowed_peers.as_ref()).is_some_and(|peers| !peers.contains(&NodeId(*peer_id))) {
+        return Err(ControlError::Refused(
+            "this node accepts channels only from its allowed peers".into(),
+        ));
+    }
+    if funding_sat < limits.min_channel_sat {
+        return Err(ControlError::Refused(format!(
+            "expected funding_satoshis at least {}, got {funding_sat}",
+            limits.min_channel_sat
+        )));
+    }
+    Ok(())
 }
 
 /// Returns the slot's keys, its point 0 and its nonce 0.

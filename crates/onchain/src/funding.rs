@@ -1,9 +1,10 @@
 //! Getting a funding transaction confirmed. Its txid is fixed, so a child raises its feerate.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use lnquorum_channel::Side;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::{
@@ -33,14 +34,14 @@ struct FundingOwner {
     follower: Follower,
     leases: Arc<Mutex<HashMap<Txid, Lease>>>,
     plan: FundingPlan,
-    slot: Slot,
+    slots: Vec<Slot>,
 }
 
 impl SpendOwner for FundingOwner {
     fn get_restoration(&self) -> Restoration {
         let is_leased = (self.leases.lock().get(&self.plan.txid))
             .is_some_and(|lease| lease.inputs.len() == self.plan.inputs.len());
-        match check_fundable(self.backend.as_ref(), &self.follower, self.slot) {
+        match check_fundable(self.backend.as_ref(), &self.follower, &self.slots) {
             Ok(()) if is_leased => Restoration::Allowed,
             Err(error) if error.is_unavailable() => Restoration::Deferred,
             _ => Restoration::Denied,
@@ -52,20 +53,22 @@ impl SpendOwner for FundingOwner {
 fn check_fundable(
     backend: &dyn Backend,
     follower: &Follower,
-    slot: Slot,
+    slots: &[Slot],
 ) -> Result<(), OnChainError> {
-    if backend.get_cluster().is_retired_slot(slot) {
-        return Err(ClientError::RetiredSlot(slot).into());
-    }
-    let height = (follower.get_height())
-        .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
-    let state = backend.get_known_state(slot);
-    if let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref())
-        && height.saturating_sub(channel.setup.open_height) >= FUNDING_TIMEOUT_BLOCKS
-    {
-        return Err(OnChainError::Refused(format!(
-            "the channel is unfunded {FUNDING_TIMEOUT_BLOCKS} blocks after its opening, so its peer may have forgotten it"
-        )));
+    for &slot in slots {
+        if backend.get_cluster().is_retired_slot(slot) {
+            return Err(ClientError::RetiredSlot(slot).into());
+        }
+        let height = (follower.get_height())
+            .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
+        let state = backend.get_known_state(slot);
+        if let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref())
+            && height.saturating_sub(channel.setup.open_height) >= FUNDING_TIMEOUT_BLOCKS
+        {
+            return Err(OnChainError::Refused(format!(
+                "the channel is unfunded {FUNDING_TIMEOUT_BLOCKS} blocks after its opening, so its peer may have forgotten it"
+            )));
+        }
     }
     Ok(())
 }
@@ -121,32 +124,45 @@ impl FundingPlan {
 
 impl Wallet {
     /// Reserves the inputs of the fundings in the states of `client`. Releases those of a funding
-    /// that has timed out, whose channel is force-closed, or one of whose inputs a block has spent.
+    /// that has timed out, whose channels are all force-closed, or one of whose inputs a block has spent.
     pub fn reserve_certified_fundings(&self, client: &Client) {
+        let (mut plans, mut incomplete_txids) = (HashMap::new(), HashSet::new());
         for state in client.list_states() {
-            if let Some(channel) = &state.channel
-                && let Some(plan) = FundingPlan::from_channel(channel)
-                && state.get_next_local_number() > 0
-            {
-                let age_blocks = (self.follower.get_height().unwrap_or(0))
-                    .saturating_sub(channel.setup.open_height);
-                if self.is_funding_reversible(channel) {
-                    self.lease_funding_inputs(&plan);
-                } else if age_blocks >= FUNDING_TIMEOUT_BLOCKS
-                    || client.has_close_request(state.slot)
-                    || plan
-                        .inputs
-                        .iter()
-                        .any(|input| self.is_spent_in_block(&input.outpoint))
-                    || age_blocks >= UNCONFIRMED_INPUT_TIMEOUT_BLOCKS
-                        && self.has_missing_input(&plan)
-                {
-                    self.cancel_funding(&plan);
-                } else {
-                    self.lease_funding_inputs(&plan);
-                }
+            let Some(channel) = &state.channel else {
+                continue;
+            };
+            let parameters = channel.parameters();
+            if state.get_next_local_number() == 0 && parameters.funder == Side::Local {
+                incomplete_txids.insert(parameters.funding_outpoint.txid);
+            } else if let Some(plan) = FundingPlan::from_channel(channel) {
+                let (plan, is_needed) = plans.entry(plan.txid).or_insert((plan, false));
+                *is_needed = *is_needed || self.needs_inputs(client, state.slot, channel, plan);
             }
         }
+        // No device signs an incomplete funding, and a node that still completes it has the lease.
+        plans.retain(|txid, _| !incomplete_txids.contains(txid));
+        for (plan, is_needed) in plans.values() {
+            match is_needed {
+                true => _ = self.lease_funding_inputs(plan),
+                false => self.cancel_funding(plan),
+            }
+        }
+    }
+
+    fn needs_inputs(
+        &self,
+        client: &Client,
+        slot: Slot,
+        channel: &Channel,
+        plan: &FundingPlan,
+    ) -> bool {
+        let age_blocks =
+            (self.follower.get_height().unwrap_or(0)).saturating_sub(channel.setup.open_height);
+        let is_cancelled = age_blocks >= FUNDING_TIMEOUT_BLOCKS
+            || client.has_close_request(slot)
+            || (plan.inputs.iter()).any(|input| self.is_spent_in_block(&input.outpoint))
+            || age_blocks >= UNCONFIRMED_INPUT_TIMEOUT_BLOCKS && self.has_missing_input(plan);
+        !is_cancelled || self.is_funding_reversible(channel)
     }
 
     /// Tells whether the funding of `channel` is in a block, but not yet at `confirmation_depth`.
@@ -182,13 +198,26 @@ impl Wallet {
         plan: &FundingPlan,
         slot: Slot,
     ) -> Result<(), OnChainError> {
+        self.broadcast_shared_funding(plan, &[slot], false).await
+    }
+
+    /// [`Self::broadcast_funding`] for `slots`, in the order of their outputs. With `keeps_feerate`,
+    /// the funding gets a child only if the ledger rejects it alone.
+    pub async fn broadcast_shared_funding(
+        &self,
+        plan: &FundingPlan,
+        slots: &[Slot],
+        keeps_feerate: bool,
+    ) -> Result<(), OnChainError> {
         let is_leased = self.lease_funding_inputs(plan);
         let status = self.read_funding_status(plan).await;
         match status {
             SpendStatus::Unknown(error) => return Err(error.into()),
-            SpendStatus::Accepted { depth: 0, .. } => return self.adopt_funding(plan, slot).await,
+            SpendStatus::Accepted { depth: 0, .. } => {
+                return self.adopt_funding(plan, slots, keeps_feerate).await;
+            }
             SpendStatus::Accepted { .. } => return Ok(()),
-            _ => check_fundable(self.backend.as_ref(), &self.follower, slot)?,
+            _ => check_fundable(self.backend.as_ref(), &self.follower, slots)?,
         }
         let is_spent_in_block = matches!(
             status,
@@ -211,14 +240,14 @@ impl Wallet {
         }
         self.check_withdrawal_conflict(&plan.inputs).await?;
         let request = SpendRequest {
-            purpose: Purpose::Funding(vec![slot]),
+            purpose: Purpose::Funding(slots.to_vec()),
             wallet_inputs: plan.inputs.clone(),
             fee_sat: plan.fee_sat,
             account: Account::Wallet,
         };
         let funding = self.backend.sign_spend(request).await?;
         // The signature has certified a charge, so no later error may promise that nothing changed.
-        (self.send_funding(plan, slot, &funding).await).map_err(|error| {
+        (self.send_funding(plan, slots, &funding).await).map_err(|error| {
             OnChainError::Unavailable(format!(
                 "funding {} is signed, but its broadcast failed: {error}",
                 plan.txid
@@ -230,17 +259,17 @@ impl Wallet {
     async fn send_funding(
         &self,
         plan: &FundingPlan,
-        slot: Slot,
+        slots: &[Slot],
         funding: &Transaction,
     ) -> Result<(), OnChainError> {
-        let spend = self.build_funding_spend(plan, slot, funding.clone(), None);
+        let spend = self.build_funding_spend(plan, slots, funding.clone(), None);
         if let Err(error) = self.tracker.submit_spend(spend, None).await {
             let SubmitError::Ledger(error) = error else {
                 return Err(error.into());
             };
             let error = OnChainError::from(error);
             // The mempool's lowest feerate may have risen above the plan's.
-            match self.bump_funding(plan, slot, funding, false).await {
+            match self.bump_funding(plan, slots, funding, false).await {
                 Ok(true) => {}
                 // Without a verdict on the funding, the ledger may have relayed it.
                 Err(bump_error) if !error.is_unavailable() => return Err(bump_error),
@@ -251,11 +280,19 @@ impl Wallet {
     }
 
     /// Tracks the mempool's funding with its child, which is a new one if it pays less than the estimate.
-    async fn adopt_funding(&self, plan: &FundingPlan, slot: Slot) -> Result<(), OnChainError> {
+    async fn adopt_funding(
+        &self,
+        plan: &FundingPlan,
+        slots: &[Slot],
+        keeps_feerate: bool,
+    ) -> Result<(), OnChainError> {
         let rpc = self.follower.get_rpc();
         let funding = rpc.get_transaction(plan.txid).await?;
         plan.check_transaction(&funding)?;
-        let result = self.bump_funding(plan, slot, &funding, true).await;
+        let result = match keeps_feerate {
+            true => Ok(false),
+            false => self.bump_funding(plan, slots, &funding, true).await,
+        };
         if !matches!(result, Ok(true)) {
             let change = OutPoint::new(plan.txid, funding.output.len().saturating_sub(1) as u32);
             let child = match find_spender(rpc, change).await {
@@ -264,7 +301,7 @@ impl Wallet {
             };
             (self
                 .tracker
-                .adopt_spend(self.build_funding_spend(plan, slot, funding, child)))
+                .adopt_spend(self.build_funding_spend(plan, slots, funding, child)))
             .await;
         }
         // No failure of the child is final: the funding can confirm, or just has.
@@ -279,7 +316,7 @@ impl Wallet {
     fn build_funding_spend(
         &self,
         plan: &FundingPlan,
-        slot: Slot,
+        slots: &[Slot],
         transaction: Transaction,
         child: Option<Transaction>,
     ) -> TrackedSpend {
@@ -288,7 +325,7 @@ impl Wallet {
             follower: self.follower.clone(),
             leases: self.funding_leases.clone(),
             plan: plan.clone(),
-            slot,
+            slots: slots.to_vec(),
         };
         let version = SpendVersion { transaction, child };
         TrackedSpend::new(version, ConflictPolicy::Yield, Arc::new(owner))
@@ -298,12 +335,14 @@ impl Wallet {
     async fn bump_funding(
         &self,
         plan: &FundingPlan,
-        slot: Slot,
+        slots: &[Slot],
         funding: &Transaction,
         is_in_mempool: bool,
     ) -> Result<bool, OnChainError> {
         let (rpc, limits) = (self.follower.get_rpc(), self.backend.get_limits());
-        let Some((vout, output)) = (0..).zip(&funding.output).last() else {
+        let (Some((vout, output)), Some(&slot)) =
+            ((0..).zip(&funding.output).last(), slots.first())
+        else {
             return Ok(false);
         };
         let change = WalletInput {
@@ -315,7 +354,7 @@ impl Wallet {
             weight: compute_wallet_spend_weight(1, 1),
             parent_weight: funding.weight().to_wu(),
             parent_fee_sat: plan.fee_sat,
-            max_fee_sat: (limits.max_funding_fee_sat)
+            max_fee_sat: (limits.compute_max_funding_child_fee_sat(&change))
                 .min(change.value_sat.saturating_sub(min_change_sat)),
         };
         let mut original = None;
@@ -366,7 +405,7 @@ impl Wallet {
         };
         let bump = self.backend.sign_spend(request).await?;
         let txid = bump.compute_txid();
-        let spend = self.build_funding_spend(plan, slot, funding.clone(), Some(bump));
+        let spend = self.build_funding_spend(plan, slots, funding.clone(), Some(bump));
         self.tracker.submit_spend(spend, None).await?;
         tracing::info!(slot, %txid, fee_sat, "raised a funding transaction's fee");
         lease.record_spend();

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::{
     Account, WalletInput, build_funding_transaction, compute_wallet_spend_weight,
 };
+use lnquorum_protocol::{Refusal, Rule};
 use parking_lot::Mutex;
 
 use crate::change_split::OutputShortage;
@@ -112,9 +113,11 @@ impl Wallet {
 
     /// Plans a transaction that pays `funding_outputs` from confirmed outputs, and reserves those
     /// until [`Self::cancel_funding`]. The mempool cannot protect them, because it may evict it.
+    /// Without `feerate` it pays the estimate, up to the devices' limit.
     pub async fn plan_funding(
         &self,
         funding_outputs: Vec<TxOut>,
+        feerate: Option<FeeRate>,
     ) -> Result<FundingPlan, OnChainError> {
         let limits = self.backend.get_limits();
         let output_count = funding_outputs.len();
@@ -129,9 +132,18 @@ impl Wallet {
         let mut lease = self.coins.lease_inputs([]);
         lease.excluded_outpoints = self.list_withdrawal_inputs(None).into_keys().collect();
         let fee_sat = self
-            .select_inputs(&mut lease, required_sat, output_count + 1, max_fee_sat)
+            .select_inputs(
+                &mut lease,
+                required_sat,
+                output_count + 1,
+                feerate,
+                max_fee_sat,
+            )
             .await
             .map_err(|error| self.explain_shortage(error))?;
+        Rule::Funding
+            .require_at_most("fee_sat", fee_sat, max_fee_sat)
+            .map_err(Refusal::from)?;
         let transaction = build_funding_transaction(
             self.backend.get_cluster(),
             funding_outputs,
@@ -212,26 +224,33 @@ impl Wallet {
             }
             OnChainError::InsufficientFunds { required_sat } if required_sat <= balance_sat => {
                 OnChainError::Refused(format!(
-                    "the funding needs {required_sat} sat and the wallet has {balance_sat} sat, but in no usable outputs: a funding spends at most {MAX_SELECTED_COUNT} confirmed outputs that no unconfirmed transaction uses; repeat it once the earlier fundings and withdrawals have confirmed"
+                    "the funding needs {required_sat} sat and the wallet has {balance_sat} sat, but in no usable outputs: a funding spends at most {MAX_SELECTED_COUNT} confirmed outputs that no unconfirmed transaction uses; repeat it once the earlier fundings and withdrawals have confirmed, or open many channels at once with `channel open --batch`"
                 ))
             }
             error => error,
         }
     }
 
-    /// Extends `lease` to cover `required_sat` and the fee, and returns the fee.
+    /// Extends `lease` to cover `required_sat` and the fee, and returns the fee. `max_fee_sat` caps
+    /// only an estimate.
     async fn select_inputs(
         &self,
         lease: &mut Lease,
         required_sat: u64,
         output_count: usize,
+        feerate: Option<FeeRate>,
         max_fee_sat: u64,
     ) -> Result<u64, OnChainError> {
-        let feerate = self
-            .follower
-            .get_rpc()
-            .estimate_feerate(TARGET_BLOCKS)
-            .await?;
+        let (feerate, max_fee_sat) = match feerate {
+            Some(feerate) => (feerate, u64::MAX),
+            None => (
+                self.follower
+                    .get_rpc()
+                    .estimate_feerate(TARGET_BLOCKS)
+                    .await?,
+                max_fee_sat,
+            ),
+        };
         let compute_fee = |input_count| {
             compute_fee_sat(
                 feerate,

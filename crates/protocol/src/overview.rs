@@ -16,6 +16,8 @@ pub struct ChannelTotals {
     pub nearest_htlc_expiry: Option<u32>,
     /// Our balance in them, with the HTLCs that we offered.
     pub balance_sat: u64,
+    /// The total of their funding outputs.
+    pub capacity_sat: u64,
 }
 
 /// What one voter reports to an operator, beyond its status.
@@ -53,6 +55,8 @@ impl ValidationContext<'_> {
                 totals.open_channel_count += 1;
                 totals.balance_sat =
                     (totals.balance_sat).saturating_add(channel.local_balance_msat / 1000);
+                totals.capacity_sat =
+                    (totals.capacity_sat).saturating_add(channel.parameters().funding_sat);
                 totals.pending_htlc_count += channel.htlcs.len() as u64;
                 let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);
                 totals.nearest_htlc_expiry = expiries.chain(totals.nearest_htlc_expiry).min();

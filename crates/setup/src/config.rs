@@ -1,6 +1,6 @@
 //! `config.toml`. It holds addresses and resources; policy is in the manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU8, NonZeroU16, NonZeroU32};
 
@@ -167,7 +167,16 @@ pub struct NodeLimits {
     /// The most HTLCs that the peer of a new channel may offer at a time. Each adds 43 vB to the
     /// commitment that we pay for to claim any of them.
     pub max_accepted_htlcs: NonZeroU16,
+    /// The least capacity of a channel that a peer opens.
+    pub min_channel_sat: u64,
+    /// The only peers that may open channels. Without the list, any peer may.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allowed_peers: Option<BTreeSet<NodeId>>,
 }
+
+/// The compressed public key of a Lightning node, in hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeId(#[serde(with = "hex")] pub [u8; 33]);
 
 impl Default for NodeLimits {
     fn default() -> Self {
@@ -181,6 +190,8 @@ impl Default for NodeLimits {
             max_mean_step_ms: 500,
             merge_timeout_ms: 5,
             max_accepted_htlcs: const { NonZeroU16::new(30).unwrap() },
+            min_channel_sat: 10_000,
+            allowed_peers: None,
         }
     }
 }

@@ -34,7 +34,7 @@ pub mod rotation;
 
 pub use backup::{create_backup, restore_backup};
 pub use ceremony::{KeyCeremony, Progress, join_cluster};
-pub use config::{CoordinatorConfig, FailoverConfig, NodeConfig, NodeLimits, VoterConfig};
+pub use config::{CoordinatorConfig, FailoverConfig, NodeConfig, NodeId, NodeLimits, VoterConfig};
 pub use console::{Console, approve_locally, get_unix_time_s};
 pub use directory::{
     CONFIG_FILE, CoordinatorDirectory, DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, OPERATOR_NAME,

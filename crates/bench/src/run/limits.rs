@@ -25,9 +25,11 @@ pub struct DeploymentLimits {
 }
 
 impl DeploymentLimits {
-    /// Returns the least limits, no lower than the defaults, that admit the load of `workload`.
+    /// Returns the limits closest to the defaults that admit the load of `workload`.
     pub fn for_workload(workload: &Workload, plans: &[ChannelPlan]) -> Self {
         let (traffic, mut limits) = (&workload.traffic, Self::default());
+        let capacities_sat = plans.iter().map(|plan| plan.node_sat + plan.peer_sat);
+        limits.node.min_channel_sat = capacities_sat.fold(limits.node.min_channel_sat, u64::min);
         if traffic.keeps_default_limits {
             return limits;
         }

@@ -264,6 +264,7 @@ impl Setup<'_> {
                 .derive_node_id(peer_index)
                 .to_compressed(),
             funding_sat: self.get_funding_sat(channel),
+            feerate_per_kw: None,
             push_approval: Vec::new(),
         });
         let node = self.session.node.clone();

@@ -39,13 +39,18 @@ impl Client {
         })
     }
 
-    /// Checks that `daily_fee_limit_sat` admits one more channel of `funding_sat` that we fund, at the
-    /// largest funding fee. [`Self::sign_spend`] makes the charge.
-    pub fn check_daily_fee_limit(&self, funding_sat: u64) -> Result<(), Violation> {
+    /// Checks that `daily_fee_limit_sat` admits a funding of channels with `capacities_sat` that pays
+    /// `fee_sat`. [`Self::sign_spend`] makes the charge.
+    pub fn check_daily_fee_limit(
+        &self,
+        capacities_sat: impl IntoIterator<Item = u64>,
+        fee_sat: u64,
+    ) -> Result<(), Violation> {
         self.with_plan(|plan, validation_context| {
             let limits = &validation_context.settings.limits;
-            let later_fees_sat = limits.compute_later_fees_sat(funding_sat);
-            let amount_sat = limits.max_funding_fee_sat.saturating_add(later_fees_sat);
+            let amount_sat = (capacities_sat.into_iter())
+                .map(|funding_sat| limits.compute_later_fees_sat(funding_sat))
+                .fold(fee_sat, u64::saturating_add);
             let charge = Charge {
                 subject: ChargeSubject::Funding(PAYMENT_SLOT),
                 amount_msat: amount_sat.saturating_mul(1000),

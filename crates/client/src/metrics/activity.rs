@@ -1,11 +1,13 @@
 //! The metrics that are updated as steps are certified and forwards end, and the log of refusals.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use lnquorum_protocol::{Backing, Effects, Slot};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
@@ -15,7 +17,11 @@ use crate::{Client, HtlcRefusal, RefusalScope};
 /// Each reason is logged at most once in this period, and counts as recent for as long.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(60);
 
+type GaugeReader = dyn Fn() -> Vec<(&'static str, &'static str, i64)> + Send + Sync;
+
 pub(crate) struct Activity {
+    pub(super) node_gauges: OnceLock<Box<GaugeReader>>,
+    fee_income_msat: Counter,
     step_duration: Histogram,
     fulfilled_forwards: Counter,
     failed_forwards: Counter,
@@ -60,6 +66,10 @@ impl Client {
         let activity = &self.shared.activity;
         activity.step_duration.observe(duration.as_secs_f64());
         for live in &effects.finished_htlcs {
+            if let Some(route) = live.get_route().filter(|_| live.is_fulfilled()) {
+                let fee_msat = live.htlc.amount_msat.saturating_sub(route.amount_msat);
+                activity.fee_income_msat.inc_by(fee_msat);
+            }
             if !matches!(live.get_backing(), Some((_, Backing::Forward(_)))) {
                 continue;
             }
@@ -77,6 +87,8 @@ impl Client {
 impl Activity {
     pub fn new() -> Self {
         Self {
+            node_gauges: OnceLock::new(),
+            fee_income_msat: Counter::default(),
             step_duration: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             fulfilled_forwards: Counter::default(),
             failed_forwards: Counter::default(),
@@ -108,6 +120,14 @@ impl Activity {
             add_series(outcome, reason.name(), record.count);
         }
         registry.register("forwards", "Forwards that ended off chain", forwards);
+        registry.register(
+            "fee_income_msat",
+            "Routing fees of the forwards that were fulfilled off chain",
+            self.fee_income_msat.clone(),
+        );
+        for (name, help, value) in self.node_gauges.get().map_or_else(Vec::new, |read| read()) {
+            registry.register(name, help, ConstGauge::new(value));
+        }
         registry.register(
             "step_duration_seconds",
             "Time from a step's submission to its certificate",

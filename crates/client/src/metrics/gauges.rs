@@ -103,6 +103,16 @@ impl Client {
                     Some(channels.open_channel_count as i64),
                 ),
                 (
+                    "local_balance_sat",
+                    "Our balance in those channels, with the HTLCs that we offered",
+                    Some(channels.balance_sat as i64),
+                ),
+                (
+                    "remote_balance_sat",
+                    "The rest of their capacity",
+                    Some(channels.capacity_sat.saturating_sub(channels.balance_sat) as i64),
+                ),
+                (
                     "pending_htlcs",
                     "HTLCs on those channels",
                     Some(channels.pending_htlc_count as i64),
@@ -165,7 +175,14 @@ impl Client {
         }
     }
 
-    pub(super) fn register_node(&self, registry: &mut Registry, health: &Health) {
+    pub(super) fn register_node(
+        &self,
+        registry: &mut Registry,
+        health: &Health,
+        ledger: &dyn LedgerView,
+    ) {
+        let wallet_balance_sat = (ledger.is_balance_known())
+            .then(|| ledger.get_balance_sat(self.cluster().wallet_script()));
         let reserve = health.fee_reserve;
         register_gauges(
             registry,
@@ -179,6 +196,11 @@ impl Client {
                     "has_watchtower",
                     "1 unless new HTLCs are refused for lack of a watchtower",
                     Some(health.has_current_watchtower.into()),
+                ),
+                (
+                    "wallet_balance_sat",
+                    "Confirmed balance of the wallet",
+                    wallet_balance_sat.map(|balance_sat| balance_sat as i64),
                 ),
                 (
                     "pooled_slots",

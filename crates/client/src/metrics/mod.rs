@@ -49,6 +49,15 @@ impl Client {
         })
     }
 
+    /// Adds the gauges that `read_gauges` returns at each scrape, each a name after `lnquorum_node_`
+    /// with its help text and its value. Only the first call has an effect.
+    pub fn set_node_gauges(
+        &self,
+        read_gauges: impl Fn() -> Vec<(&'static str, &'static str, i64)> + Send + Sync + 'static,
+    ) {
+        (self.shared.activity.node_gauges).get_or_init(|| Box::new(read_gauges));
+    }
+
     /// Adds the current values of the client's metrics to `registry`.
     pub fn register_metrics(
         &self,
@@ -63,7 +72,7 @@ impl Client {
         self.register_watchtowers(coordinator, names, ledger.get_height());
         if self.shared.log.is_some() {
             let node = registry.sub_registry_with_prefix("node");
-            self.register_node(node, &health);
+            self.register_node(node, &health, ledger);
             self.shared.activity.register_metrics(node);
         }
     }

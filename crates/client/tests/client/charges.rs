@@ -257,7 +257,7 @@ async fn sign_offer_after_clock_step(offset_s: u64) {
     for time_s in [NOW_S + offset_s, NOW_S] {
         (0..7).for_each(|voter| cluster.lock_host(voter).now_s = time_s);
         wait_until(|| client.get_time_s().abs_diff(time_s) < 120).await;
-        client.check_daily_fee_limit(100_000).unwrap();
+        client.check_daily_fee_limit([100_000], 0).unwrap();
     }
     (client.obtain_charge(ChargeSubject::Funding(2), 1).await).unwrap();
     let channel = TestChannel { client, ..channel };

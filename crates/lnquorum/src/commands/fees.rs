@@ -18,7 +18,7 @@ enum Action {
         #[command(flatten)]
         node: NodeDirectory,
     },
-    /// Set the default policy, or that of one outgoing channel.
+    /// Set the default policy, or that of one outgoing channel. An omitted value stays as it is.
     Set {
         #[command(flatten)]
         node: NodeDirectory,
@@ -26,11 +26,11 @@ enum Action {
         #[arg(long)]
         channel_id: Option<ChannelSelector>,
         /// The constant part of the fee.
-        #[arg(long)]
-        base_msat: u32,
+        #[arg(long, required_unless_present = "proportional_ppm")]
+        base_msat: Option<u32>,
         /// Millionths of the outgoing amount.
         #[arg(long)]
-        proportional_ppm: u32,
+        proportional_ppm: Option<u32>,
     },
     /// Return a channel to the default policy.
     Unset {
@@ -52,28 +52,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 base_msat,
                 proportional_ppm,
             } => {
-                let policy = FeePolicy {
-                    base_msat,
-                    proportional_ppm,
+                let client = node.connect().await?;
+                let channel_id = match channel_id {
+                    Some(selector) => Some(selector.resolve_id(&client).await?),
+                    None => None,
                 };
-                match channel_id {
-                    Some(selector) => set_channel_fee(&node, &selector, Some(policy)).await?,
-                    None => (node.connect().await?.call(Request::SetDefaultFee(policy))).await?,
-                }
+                let schedule: FeeSchedule = client.call(Request::GetFees).await?;
+                let current = channel_id
+                    .and_then(|channel_id| schedule.channels.get(&channel_id.to_string()))
+                    .unwrap_or(&schedule.default);
+                let policy = FeePolicy {
+                    base_msat: base_msat.unwrap_or(current.base_msat),
+                    proportional_ppm: proportional_ppm.unwrap_or(current.proportional_ppm),
+                };
+                let request = match channel_id {
+                    Some(channel_id) => Request::SetChannelFee {
+                        channel_id,
+                        policy: Some(policy),
+                    },
+                    None => Request::SetDefaultFee(policy),
+                };
+                client.call(request).await?
             }
-            Action::Unset { node, channel_id } => set_channel_fee(&node, &channel_id, None).await?,
+            Action::Unset { node, channel_id } => {
+                let client = node.connect().await?;
+                let (channel_id, policy) = (channel_id.resolve_id(&client).await?, None);
+                (client.call(Request::SetChannelFee { channel_id, policy })).await?
+            }
         };
         println!("{}", serde_json::to_string_pretty(&schedule)?);
         Ok(())
     })
-}
-
-async fn set_channel_fee(
-    node: &NodeDirectory,
-    selector: &ChannelSelector,
-    policy: Option<FeePolicy>,
-) -> anyhow::Result<FeeSchedule> {
-    let client = node.connect().await?;
-    let channel_id = selector.resolve_id(&client).await?;
-    Ok((client.call(Request::SetChannelFee { channel_id, policy })).await?)
 }

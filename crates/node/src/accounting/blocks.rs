@@ -387,7 +387,7 @@ impl Scanner {
             (slot, fee_msat) = (None, None);
         }
         let mut spend_kind = EntryKind::Transfer;
-        let mut funded_slot = None;
+        let mut funded = Vec::new();
         for (vout, output) in (0..).zip(&transaction.output) {
             let (outpoint, amount_msat) = (OutPoint { txid, vout }, convert_to_msat(output.value));
             fee_msat = fee_msat.map(|total| total - amount_msat);
@@ -402,7 +402,8 @@ impl Scanner {
                 && let Some(channel) = &state.channel
                 && channel.setup.context.build_funding_output() == *output
             {
-                (spend_kind, funded_slot) = (EntryKind::ChannelOpen, Some(state.slot));
+                spend_kind = EntryKind::ChannelOpen;
+                funded.push((state.slot, amount_msat));
             } else {
                 spend_kind = EntryKind::Withdrawal;
             }
@@ -428,13 +429,16 @@ impl Scanner {
                 time_s,
                 kind,
                 account,
-                slot.or(funded_slot),
+                slot.or(funded.first().map(|&(slot, _)| slot)),
                 origin,
                 amount_msat,
             )
         }));
         if let Some(first) = entries.first_mut() {
             first.value.fee_msat = -fee_msat.unwrap_or(0);
+        }
+        if let ([entry], EntryKind::ChannelOpen) = (&entries[..], kind) {
+            entries = split_funding_entry(entry, &funded);
         }
         if let Some((_, funding, _)) = closed {
             self.record_close(&funding.state, entries.remove(0));
@@ -510,6 +514,22 @@ struct Funding {
     state: Arc<SlotState>,
     funder: Side,
     amount_msat: i64,
+}
+
+/// Divides the wallet's `entry` of a funding among `channels`, which are slots with their capacities.
+/// They pay equal parts of the fee, and the first also the remainder.
+fn split_funding_entry(entry: &Entry, channels: &[(Slot, i64)]) -> Vec<Entry> {
+    let fee_msat = entry.value.fee_msat / channels.len() as i64;
+    let mut entries = vec![entry.clone()];
+    for &(slot, capacity_msat) in &channels[1..] {
+        let mut part = entry.clone();
+        part.key.slot = Some(slot);
+        (part.value.amount_msat, part.value.fee_msat) = (fee_msat - capacity_msat, fee_msat);
+        entries[0].value.amount_msat -= part.value.amount_msat;
+        entries[0].value.fee_msat -= fee_msat;
+        entries.push(part);
+    }
+    entries
 }
 
 fn has_commitment_sequence(transaction: &Transaction) -> bool {

@@ -21,8 +21,13 @@ pub(crate) struct Annotation {
     pub local_closing: Option<Consensus<Transaction>>,
     /// The signed closing transaction whose fee the peer pays.
     pub remote_closing: Option<Consensus<Transaction>>,
-    /// Whether a conflict of our funding transaction has reached `confirmation_depth`.
-    pub is_funding_double_spent: bool,
+    /// Whether a conflict of our funding transaction has reached `confirmation_depth`, or another of
+    /// its channels was abandoned without a commitment.
+    pub is_funding_impossible: bool,
+    /// Whether the operator has chosen the feerate of our funding transaction.
+    pub has_chosen_funding_feerate: bool,
+    /// The feerate that the operator has chosen for a mutual close.
+    pub closing_feerate_per_kw: Option<u32>,
 }
 
 impl Annotation {
@@ -46,10 +51,15 @@ impl Annotation {
 
     /// An annotation of an unknown format version counts as empty.
     pub fn decode(bytes: Option<&[u8]>) -> Self {
+        let decode_padded =
+            |body: &[u8], padding: &[u8]| borsh::from_slice(&[body, padding].concat());
         match bytes {
-            Some([FORMAT_VERSION, body @ ..]) => borsh::from_slice(body).unwrap_or_default(),
-            // Version 1 lacks `is_funding_double_spent`.
-            Some([1, body @ ..]) => borsh::from_slice(&[body, &[0]].concat()).unwrap_or_default(),
+            // Format 5 lacks the two fields of feerates.
+            Some([FORMAT_VERSION, body @ ..]) => (borsh::from_slice(body)
+                .or_else(|_| decode_padded(body, &[0; 2])))
+            .unwrap_or_default(),
+            // Version 1 also lacks `is_funding_impossible`.
+            Some([1, body @ ..]) => decode_padded(body, &[0; 3]).unwrap_or_default(),
             _ => Self::default(),
         }
     }
@@ -60,12 +70,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_1_fixture_decodes() {
+    fn fixtures_of_earlier_formats_decode() {
         let expected = Annotation {
             has_broadcast_funding: true,
             is_force_close_requested: true,
             ..Annotation::default()
         };
         assert_eq!(Annotation::decode(Some(&[1, 1, 0, 1, 0, 0])), expected);
+        assert_eq!(Annotation::decode(Some(&[2, 1, 0, 1, 0, 0, 0])), expected);
     }
 }

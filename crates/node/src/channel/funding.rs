@@ -11,6 +11,7 @@ use lnquorum_protocol::{FundingTerms, Operation, Phase};
 use tokio::time::Instant;
 
 use super::{Annotation, ChannelTask, Interruption, LONG_RETRY_DELAY};
+use crate::funding::{FundingError, SharedFunding};
 
 impl ChannelTask {
     pub(super) fn is_awaiting_funding(&self) -> bool {
@@ -22,9 +23,10 @@ impl ChannelTask {
     pub(super) async fn broadcast_funding(&mut self) {
         let height = self.node.follower.get_height();
         let is_current = self.is_funding_broadcast && self.funding_height == height;
-        let Some(plan) = self.note.funding_plan.as_ref().filter(|_| !is_current) else {
+        let Some(funding) = self.funding.clone().filter(|_| !is_current) else {
             return;
         };
+        let plan = &funding.plan;
         let wallet = self.node.onchain.get_wallet();
         // A plan without terms is of format 4, and can spend unconfirmed change.
         if self.get_channel().funding_terms.is_some() && wallet.has_missing_input(plan) {
@@ -45,17 +47,15 @@ impl ChannelTask {
                 return;
             }
         }
-        let result = wallet.broadcast_funding(plan, self.handle.slot).await;
+        let result = funding.broadcast(&self.handle, height).await;
+        if let Err(error @ FundingError::Incomplete) = &result {
+            return self.abandon_funding(&error.to_string()).await;
+        }
         // From the timeout on, the read above has found the funding in the mempool.
         self.is_funding_broadcast = result.is_ok() || may_be_timed_out;
         self.funding_height = height.filter(|_| result.is_ok());
         self.handle.shared.lock().funding_error = result.as_ref().err().map(ToString::to_string);
-        if let Err(error) = result {
-            // A hostile node's terms can name any inputs, so a force close must free them.
-            if self.handle.is_closing() {
-                wallet.cancel_funding(plan);
-            }
-            tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
+        if result.is_err() {
             self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
             return;
         }
@@ -64,6 +64,18 @@ impl ChannelTask {
             let update = |annotation: &mut Annotation| annotation.has_broadcast_funding = true;
             // The log reports its own failure, and the next step then stops the node.
             (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+        }
+    }
+
+    /// Closes a channel whose funding no device ever signs.
+    async fn abandon_funding(&mut self, reason: &str) {
+        let update = |annotation: &mut Annotation| annotation.is_funding_impossible = true;
+        // The log reports its own failure.
+        (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+        self.release_funding_plan();
+        self.handle.mark_unfunded(&self.node);
+        if let Some(connection) = (self.node.registry).find_connection(&self.handle.setup.peer_id) {
+            connection.send_error(self.handle.id, reason);
         }
     }
 
@@ -129,7 +141,7 @@ impl ChannelTask {
     pub(super) async fn check_funding_timeout(&mut self) {
         let is_timed_out = self.node.follower.get_height() >= Some(self.get_timeout_height());
         // The inputs are read first, so the reads below see a spend by the funding itself.
-        let is_input_spent = self.is_funding_double_spent() || self.is_funding_input_spent();
+        let is_input_spent = self.is_funding_impossible() || self.is_funding_input_spent();
         if self.is_funding_broadcast || !(is_timed_out || is_input_spent) {
             return;
         }
@@ -145,10 +157,9 @@ impl ChannelTask {
                 .into_found()
                 .is_none()
         {
-            if is_input_spent && !self.is_funding_double_spent() {
+            if is_input_spent && !self.is_funding_impossible() {
                 // The ledger index forgets the spend, so a restart cannot derive this again.
-                let update =
-                    |annotation: &mut Annotation| annotation.is_funding_double_spent = true;
+                let update = |annotation: &mut Annotation| annotation.is_funding_impossible = true;
                 // The log reports its own failure.
                 (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
             }
@@ -173,8 +184,8 @@ impl ChannelTask {
         Ok(false)
     }
 
-    fn is_funding_double_spent(&self) -> bool {
-        Annotation::load(&self.node.client, self.handle.slot).is_funding_double_spent
+    fn is_funding_impossible(&self) -> bool {
+        Annotation::load(&self.node.client, self.handle.slot).is_funding_impossible
     }
 
     /// Tells whether any transaction at `confirmation_depth` spends an input of our funding plan.
@@ -195,18 +206,19 @@ impl ChannelTask {
         if self.note.funding_plan.is_none() {
             self.note.funding_plan = FundingPlan::from_channel(self.get_channel());
         }
-        match &self.note.funding_plan {
-            Some(plan) if self.is_awaiting_funding() && !self.is_funding_double_spent() => {
-                self.node.onchain.get_wallet().restore_funding(plan)
-            }
-            _ => self.release_funding_plan(),
+        self.acquire_funding();
+        if !self.is_awaiting_funding() || self.is_funding_impossible() {
+            self.release_funding_plan();
         }
     }
 
-    /// Stops broadcasting our funding transaction, and unlocks its inputs.
+    pub(super) fn acquire_funding(&mut self) {
+        let plan = self.note.funding_plan.as_ref();
+        self.funding = plan.map(|plan| SharedFunding::acquire(&self.node, plan));
+    }
+
+    /// Stops broadcasting our funding transaction. Its last channel thereby unlocks its inputs.
     pub(super) fn release_funding_plan(&mut self) {
-        if let Some(plan) = self.note.funding_plan.take() {
-            self.node.onchain.get_wallet().cancel_funding(&plan);
-        }
+        (self.note.funding_plan, self.funding) = (None, None);
     }
 }

@@ -395,7 +395,7 @@ impl ChannelHandle {
     }
 
     /// Returns 0 unless the funding outpoint is unspent and has the channel's script and amount.
-    pub(super) fn get_funding_depth(&self, node: &Node) -> u32 {
+    pub fn get_funding_depth(&self, node: &Node) -> u32 {
         let context = &self.setup.context;
         (node
             .follower
@@ -443,6 +443,11 @@ impl ChannelHandle {
                 .is_none_or(|resolution| resolution.is_resolved)
     }
 
+    /// Tells whether the channel is ready, connected and reestablished.
+    pub fn is_usable(&self) -> bool {
+        self.shared.lock().is_usable()
+    }
+
     pub fn build_summary(&self) -> Option<ChannelSummary> {
         let shared = self.shared.lock();
         let channel = shared.state.channel.as_ref()?;
@@ -455,11 +460,7 @@ impl ChannelHandle {
             funding_outpoint: channel.parameters().funding_outpoint,
             funding_sat: channel.parameters().funding_sat,
             phase,
-            is_usable: phase == ChannelPhase::Ready
-                && shared
-                    .usable_connection
-                    .as_ref()
-                    .is_some_and(|connection| !connection.is_closed()),
+            is_usable: shared.is_usable(),
             local_number: shared.state.revoked_count,
             remote_number: channel.history.count,
             local_balance_msat: balances.local_msat.try_into().ok()?,
@@ -476,6 +477,11 @@ impl Shared {
     fn insert_ticket(&mut self, ticket: Ticket) {
         self.routed_tickets.insert(ticket);
         self.next_ticket = self.next_ticket.max(ticket.saturating_add(1));
+    }
+
+    fn is_usable(&self) -> bool {
+        self.get_phase() == ChannelPhase::Ready
+            && (self.usable_connection.as_ref()).is_some_and(|connection| !connection.is_closed())
     }
 
     fn get_phase(&self) -> ChannelPhase {

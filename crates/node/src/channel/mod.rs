@@ -55,6 +55,7 @@ pub(crate) use self::reply_timeout::REPLY_TIMEOUT;
 use self::session::Session;
 use crate::control::ControlError;
 use crate::control::closing::{continue_force_close, is_close_requested};
+use crate::funding::SharedFunding;
 use crate::node::Node;
 use crate::peer::Connection;
 
@@ -84,6 +85,8 @@ pub(crate) struct ChannelTask {
     rejections: Rejections,
     /// The next time at which something becomes due without an input.
     wake_at: Option<Instant>,
+    /// Set while `note` has a funding plan.
+    funding: Option<Arc<SharedFunding>>,
     is_funding_broadcast: bool,
     /// The height at which our funding transaction was last checked against the mempool.
     funding_height: Option<u32>,
@@ -141,6 +144,7 @@ impl ChannelTask {
     ) {
         let mut task = Self::new(node, handle, note);
         task.session = Some(Box::new(Session::new(connection, true, &task.node.limits)));
+        task.acquire_funding();
         task.is_funding_broadcast = is_funding_broadcast;
         tokio::spawn(task.run());
     }
@@ -162,6 +166,7 @@ impl ChannelTask {
             close_evidence: None,
             rejections: Rejections::default(),
             wake_at: None,
+            funding: None,
             is_funding_broadcast: false,
             funding_height: None,
             needs_resume: false,

@@ -16,7 +16,7 @@ use lnquorum_protocol::{Closing, Operation, Phase};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::{ChannelTask, Interruption, build_wire_signature, parse_nonce};
+use super::{Annotation, ChannelTask, Interruption, build_wire_signature, parse_nonce};
 use crate::control::{ControlError, Event};
 
 /// How long a peer that asked for the close has to propose it, before we propose it and pay the fee.
@@ -234,11 +234,13 @@ impl ChannelTask {
                 || (now >= deadline && self.get_accepted_closing_fee_sat().is_none()))
     }
 
-    /// Returns the estimated fee, unless it is too low to replace the ledger's closing transaction.
+    /// Returns the chosen or estimated fee, unless it is too low to replace the ledger's closing transaction.
     async fn select_closing_fee_sat(&self, closee_script: &ScriptBuf) -> Option<u64> {
         let accepted = self.get_accepted_closing_fee_sat();
         let rpc = self.node.follower.get_rpc();
+        let chosen = Annotation::load(&self.node.client, self.handle.slot).closing_feerate_per_kw;
         let feerate_per_kw = match rpc.get_fee_estimate(CLOSING_TARGET_BLOCKS).await {
+            _ if let Some(feerate_per_kw) = chosen => feerate_per_kw.into(),
             Ok(estimate) if accepted.is_some() => estimate.get_lower_bound().to_sat_per_kwu(),
             Ok(estimate) => estimate.get_feerate().to_sat_per_kwu(),
             Err(_) if accepted.is_some() => return None,

@@ -103,6 +103,7 @@ impl ControlClient {
             peer_id,
             funding_sat,
             push_approval,
+            feerate_per_kw: None,
         }))
         .await
     }

@@ -16,6 +16,7 @@ use super::ControlError;
 use crate::channel::{Annotation, ChannelHandle, Input};
 use crate::close_requests::CloseRequest;
 use crate::node::Node;
+use crate::opening::parse_feerate;
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const FORCE_CLOSE_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -112,15 +113,22 @@ async fn attempt_force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid
     result
 }
 
-/// Starts a mutual close, or raises its fee to the estimate.
+/// Starts a mutual close, or raises its fee to `feerate_per_kw` or else to the estimate.
 pub(super) async fn negotiate_close(
     node: &Node,
     handle: &ChannelHandle,
+    feerate_per_kw: Option<u32>,
 ) -> Result<Txid, ControlError> {
     if handle.is_closing() {
         return Err(ControlError::Refused(
             "the channel is already closing on the ledger".into(),
         ));
+    }
+    parse_feerate(node, feerate_per_kw)?;
+    if Annotation::load(&node.client, handle.slot).closing_feerate_per_kw != feerate_per_kw {
+        let update =
+            |annotation: &mut Annotation| annotation.closing_feerate_per_kw = feerate_per_kw;
+        Annotation::update(&node.client, handle.slot, update).await?;
     }
     store_close_request(node, handle.slot, false, true).await?;
     let (reply, receiver) = oneshot::channel();

@@ -14,6 +14,7 @@ use lnquorum_protocol::spend::Account;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::channel_details::{ChannelDetails, list_htlcs};
 use super::closing::{force_close, negotiate_close};
 use super::{
     ChannelPhase, ChannelSummary, ControlError, FeePolicy, NodeInfo, Request, decode_approval,
@@ -78,19 +79,30 @@ async fn execute_request(handle: &NodeHandle, request: Request) -> Result<Value,
                 .get_resolution(handle.slot)
                 .map(encode_answer)
                 .transpose()?;
-            encode_answer(handle.build_summary().map(|summary| ChannelSummary {
-                resolution,
-                ..summary
+            encode_answer(handle.build_summary().map(|summary| ChannelDetails {
+                summary: ChannelSummary {
+                    resolution,
+                    ..summary
+                },
+                htlcs: list_htlcs(node, &handle),
             }))
         }
         Request::ReserveSlot => encode_answer(reservations::reserve_slot(node).await?.slot),
         Request::OpenChannel(request) => encode_answer(opening::open_channel(node, request).await?),
+        Request::OpenBatch(request) => encode_answer(opening::open_batch(node, request).await?),
+        Request::CloseChannelAtFeerate {
+            channel_id,
+            feerate_per_kw,
+        } => {
+            let handle = find_channel(node, channel_id)?;
+            encode_answer(negotiate_close(node, &handle, Some(feerate_per_kw)).await?)
+        }
         Request::CloseChannel { channel_id, force } => {
             let handle = find_channel(node, channel_id)?;
             encode_answer(if force {
                 force_close(node, &handle).await?
             } else {
-                negotiate_close(node, &handle).await?
+                negotiate_close(node, &handle, None).await?
             })
         }
         Request::CreateInvoice { amount_msat } => {

@@ -23,7 +23,7 @@ pub enum Request {
     GetInfo,
     /// Answered with a list of [`ChannelSummary`], in slot order.
     ListChannels,
-    /// Answered with a [`ChannelSummary`].
+    /// Answered with [`super::ChannelDetails`].
     ShowChannel {
         /// The channel.
         #[serde(with = "channel_id_text")]
@@ -33,6 +33,8 @@ pub enum Request {
     ReserveSlot,
     /// Answered with an [`OpenedChannel`] once the funding transaction is broadcast.
     OpenChannel(OpenRequest),
+    /// Answered with a [`super::BatchOutcome`] for each channel, in order.
+    OpenBatch(super::BatchRequest),
     /// Answered with the [`Txid`] of the closing transaction once it is broadcast.
     CloseChannel {
         /// The channel.
@@ -40,6 +42,14 @@ pub enum Request {
         channel_id: ChannelId,
         /// Whether to broadcast our commitment instead of negotiating.
         force: bool,
+    },
+    /// A mutual [`Self::CloseChannel`] that does not follow the estimate.
+    CloseChannelAtFeerate {
+        /// The channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+        /// The feerate. `max_closing_fee_sat` still caps the fee.
+        feerate_per_kw: u32,
     },
     /// Answered with an [`Invoice`].
     CreateInvoice {
@@ -94,7 +104,9 @@ impl Request {
         matches!(
             self,
             Self::OpenChannel(_)
+                | Self::OpenBatch(_)
                 | Self::CloseChannel { .. }
+                | Self::CloseChannelAtFeerate { .. }
                 | Self::Pay(_)
                 | Self::Withdraw { .. }
                 | Self::SetDefaultFee(_)
@@ -159,6 +171,9 @@ pub struct OpenRequest {
     /// The Borsh encoding of an approved push, which names the slot and the amount; or empty.
     #[serde(default, with = "hex")]
     pub push_approval: Vec<u8>,
+    /// The funding's feerate, instead of the estimate.
+    #[serde(default)]
+    pub feerate_per_kw: Option<u32>,
 }
 
 /// A payment from our own funds.

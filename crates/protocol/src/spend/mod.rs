@@ -30,7 +30,7 @@ pub use self::maintenance::{
     MAINTENANCE_FEE_DIVISOR, MAX_CREATED_OUTPUT_COUNT, MIN_MAINTENANCE_CHANGE_SAT, Maintenance,
 };
 pub use self::remote_balance::RemoteBalance;
-pub use self::wallet::build_funding_transaction;
+pub use self::wallet::{MAX_FUNDED_CHANNEL_COUNT, build_funding_transaction};
 use crate::{Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation};
 
 /// The actual value in the violation for an anchor spend that arrives after the channel's close.

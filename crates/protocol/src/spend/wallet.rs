@@ -6,12 +6,22 @@ use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
 use crate::{
-    Act, Approval, Cluster, InvalidRequest, Missing, RecoveryPlan, Refusal, Rule, Slot,
+    Act, Approval, Cluster, InvalidRequest, Limits, Missing, RecoveryPlan, Refusal, Rule, Slot,
     ValidationContext, Withdrawal, WithdrawalPart, check_expiry,
 };
 
-/// The most channels that one transaction funds.
-const MAX_FUNDED_CHANNEL_COUNT: usize = 1024;
+/// The most channels that one transaction funds. With the node's 128 inputs and a child, that is
+/// under 96,000 vB, and the standard limit is 100,000.
+pub const MAX_FUNDED_CHANNEL_COUNT: usize = 2048;
+
+impl Limits {
+    /// Returns the fee cap of the child that spends `change`, which follows one output for each channel.
+    pub fn compute_max_funding_child_fee_sat(&self, change: &WalletInput) -> u64 {
+        let channel_count = (change.outpoint.vout).clamp(1, MAX_FUNDED_CHANNEL_COUNT as u32);
+        self.max_funding_fee_sat
+            .saturating_mul(channel_count.into())
+    }
+}
 
 /// Returns the unsigned transaction that [`super::Purpose::Funding`] signs once the channels with
 /// `funding_outputs` are open. Output `i` is `funding_outputs[i]`, and the change is last.
@@ -126,7 +136,10 @@ pub(super) fn draft_funding_bump(
         format_args!("only the change of our funding transaction {txid}"),
         "other inputs",
     )?;
-    Rule::Funding.require_at_most("fee_sat", request.fee_sat, limits.max_funding_fee_sat)?;
+    for change in &request.wallet_inputs {
+        let max_fee_sat = limits.compute_max_funding_child_fee_sat(change);
+        Rule::Funding.require_at_most("fee_sat", request.fee_sat, max_fee_sat)?;
+    }
     let (draft, change_sat) = draft_payment(
         validation_context.cluster,
         request.account,

@@ -75,7 +75,8 @@ impl Charge {
 
     /// Returns the charge for `request`, if it is a funding transaction: its fee, and for each channel
     /// the largest fees of a close without HTLCs. A close then needs no charge. A fee bump is charged
-    /// its cap, which covers its replacements.
+    /// `max_funding_fee_sat` times the least power of two that covers its fee, so that its replacements
+    /// need few further charges.
     pub fn from_spend(
         request: &SpendRequest,
         validation_context: &ValidationContext,
@@ -84,7 +85,10 @@ impl Charge {
         let slots = match &request.purpose {
             Purpose::Funding(slots) => slots,
             Purpose::FundingBump(_) => {
-                let max_fee_sat = validation_context.settings.limits.max_funding_fee_sat;
+                let unit_sat = validation_context.settings.limits.max_funding_fee_sat;
+                let unit_count = request.fee_sat.div_ceil(unit_sat.max(1));
+                let max_fee_sat = unit_sat
+                    .saturating_mul(unit_count.checked_next_power_of_two().unwrap_or(u64::MAX));
                 return Ok(request.wallet_inputs.first().map(|change| Self {
                     subject: ChargeSubject::FundingBump(change.outpoint),
                     amount_msat: max_fee_sat.saturating_mul(1000),

@@ -101,6 +101,7 @@ impl System {
             peer_id: self.peers.seed.derive_node_id(peer_index).to_compressed(),
             funding_sat: FUNDING_SAT,
             push_approval: Vec::new(),
+            feerate_per_kw: None,
         };
         self.wait_until(async || {
             let request = Request::OpenChannel(request.clone());

@@ -14,6 +14,7 @@ mod invalid_input;
 pub mod monitoring;
 mod moved_table;
 mod mutual_close;
+mod opening;
 pub mod outbound;
 mod payments;
 pub mod proxy;

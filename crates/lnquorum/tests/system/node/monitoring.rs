@@ -8,7 +8,7 @@ use lnquorum_testkit::cluster::{LocalCluster, Process, ReservedPort, build_reser
 use lnquorum_testkit::peers::{HtlcChange, Resolution};
 use serde_json::{Value, json};
 
-use super::fixture::{Fixture, wait_until};
+use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use crate::admin::amend_settings;
 use crate::voter_process::scrape_metrics;
 
@@ -147,6 +147,35 @@ async fn empty_fee_reserve_shows_in_the_status_the_log_and_the_metrics() {
         wait_for_sample(node, &format!("node_forwards_total{{{labels}}}"), 1).await;
     }
     wait_for_sample(node, REFUSED_SERIES, 3).await;
+    for (series, value) in [
+        ("node_connected_peers", 2),
+        ("node_usable_channels", 2),
+        ("node_wallet_balance_sat", 0),
+        ("coordinator_local_balance_sat", 2 * PUSH_SAT),
+        (
+            "coordinator_remote_balance_sat",
+            2 * (FUNDING_SAT - PUSH_SAT),
+        ),
+    ] {
+        wait_for_sample(node, series, value).await;
+    }
+    let output = fixture
+        .run_command(&format!("channel show {}", fixture.incoming))
+        .await;
+    let htlc = &serde_json::from_str::<Value>(&output.unwrap()).unwrap()["htlcs"][0];
+    assert_eq!(
+        ["is_offered", "amount_msat", "status", "other_channel_id"].map(|key| htlc[key].clone()),
+        [
+            json!(false),
+            json!(FORWARD_MSAT),
+            json!("committed"),
+            json!(fixture.outgoing.to_string())
+        ]
+    );
+    let mut payment = fixture.build_forward(Resolution::Fulfill).await;
+    payment.amount_msat += 1_234;
+    fixture.send_payment(payment).await;
+    wait_for_sample(node, "node_fee_income_msat_total", 1_234).await;
     fixture.ledger.mine(1).await.unwrap();
     for port in [node, watchtower] {
         wait_for_sample(port, "coordinator_htlc_deadline_blocks", 99).await;

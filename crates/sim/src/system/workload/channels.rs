@@ -106,6 +106,7 @@ impl Workload {
                 peer_id: self.get_peer_id(self.draw_peer()),
                 funding_sat,
                 push_approval: Vec::new(),
+                feerate_per_kw: None,
             }),
             act,
         };

@@ -10,7 +10,7 @@ A model that wrote none of the failover read its code, and then ran 3-of-5 clust
 | A host whose bitcoind was 40 blocks behind stayed active beside a ready standby. Its new channel never became ready, and `status` was healthy. | The probe asked only whether bitcoind answers. | The hosts exchange their heights. `active_host_keeps_stale_ledger` |
 | A second process in a standby's directory hung without a message. | It waited for the lock of the fenced marker. | It fails on `failover.listen` first. `second_standby_process_hangs` |
 | On a standby that claims only on command, `status` asked to start the node. | One remedy served every missing node. | It names `takeover`. |
-| After a forced takeover, the active host lacks the trimmed records even once the other host has returned with them. | A standby hands over only outcomes and close requests. | Open; `handover` repairs it. `forced_takeover_ignores_returned_host` |
+| After a forced takeover, the active host lacks the trimmed records even once the other host has returned with them. | A standby hands over only outcomes and close requests. | The standby [offers its records](standby-data.md#repairing-a-gap). `forced_takeover_ignores_returned_host` |
 | Revoking a gateway's credentials was described for one host. | The standby has its own copy. | The manual names both. |
 
 An automatic handover would fix the open find. It was not built, because a copy does not inherit its source's gap: after a new node key, a working process would be replaced once for nothing.

@@ -57,6 +57,19 @@ Histories without a shared batch are not merged. The standby's is moved aside, b
 
 **A copy in place** would leave a store that a takeover cannot use for as long as the copy lasts. It goes into a second store, which replaces the first once it is consistent.
 
+## Repairing a gap
+
+After a forced takeover the active host lacked the trimmed records, even once the other host had returned with them. A host with a gap now gets the standby's records at each attachment.
+
+| Option | Outcome |
+|---|---|
+| Hand over to the complete host by itself | Not built. It interrupts forwards, and is wrong if both hosts have gaps. |
+| Prefer the standby's record if it is within the log | Not built. After two forced takeovers it replaces a new fee by an old one. |
+| The same, only if the standby has no gap | Not built. A change of the node's key leaves a gap on every host for good. |
+| **Store the entry's index beside each record that a later one can replace** | The higher index wins. It costs one more row for each setting and receipt. |
+
+An invoice is adopted only if the log still has every entry after the standby's position, and only after all receipts. The gap stays recorded, because the standby may have one too.
+
 ## Results
 
 The tests compare the history with what the peers saw, entry by entry and with fees. The simulation fails within 40 takeovers without the wait for the previous step,

@@ -3,14 +3,15 @@
 //! The command sends one [`Command`], and the process answers with a [`HostStatus`] ten times a
 //! second. A request lasts as long as its connection.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_client::HostLink;
+use lnquorum_client::{Client, HostLink};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::Connection;
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -138,16 +139,21 @@ pub async fn run_command(
 
 pub(crate) async fn serve_commands(
     mut connections: mpsc::Receiver<Connection>,
+    clients: watch::Receiver<Option<Client>>,
     process: ProcessState,
 ) {
     let mut sessions = JoinSet::new();
     while let Some(connection) = connections.recv().await {
         while sessions.try_join_next().is_some() {}
-        sessions.spawn(serve_command(connection, process.clone()));
+        sessions.spawn(serve_command(connection, clients.clone(), process.clone()));
     }
 }
 
-async fn serve_command(mut connection: Connection, process: ProcessState) -> Option<()> {
+async fn serve_command(
+    mut connection: Connection,
+    clients: watch::Receiver<Option<Client>>,
+    process: ProcessState,
+) -> Option<()> {
     let command = receive_value(&mut connection).await?;
     let set_request = |is_requested| {
         process.update_election(|election, _| match command {
@@ -156,18 +162,44 @@ async fn serve_command(mut connection: Connection, process: ProcessState) -> Opt
             Command::TakeOver => election.is_takeover_requested = is_requested,
         })
     };
+    // A later epoch may have replaced a claim that precedes the command.
+    let mut is_doubtful = command == Command::TakeOver
+        && process.update_election(|election, _| election.get_epoch().is_some());
+    let mut confirmation = pin!(wait_for_confirmed_epoch(clients));
     set_request(true);
     loop {
-        let status = process.update_election(|election, now| HostStatus::new(election, now));
+        let mut status = process.update_election(|election, now| HostStatus::new(election, now));
+        if is_doubtful && status.this_host.role == Role::Active {
+            status.this_host.role = Role::Claiming;
+        }
         connection
             .sender
             .try_send(&borsh::to_vec(&status).ok()?)
             .ok();
-        // The command sends nothing more, so this completes when it has ended.
-        if (timeout(POLL_INTERVAL, connection.receiver.receive()).await).is_ok() {
-            set_request(false);
-            return Some(());
+        tokio::select! {
+            biased;
+            // The command sends nothing more, so this completes when it has ended.
+            _ = connection.receiver.receive() => {
+                set_request(false);
+                return Some(());
+            }
+            () = &mut confirmation, if is_doubtful => is_doubtful = false,
+            () = sleep(POLL_INTERVAL) => {}
         }
+    }
+}
+
+/// Completes once the voters have confirmed this run's epoch. If they show a later one, the run ends
+/// instead, and the command repeats its request to the next run.
+async fn wait_for_confirmed_epoch(clients: watch::Receiver<Option<Client>>) {
+    loop {
+        let client = clients.borrow().clone();
+        if let Some(client) = client
+            && client.confirm_epoch().await.is_ok()
+        {
+            return;
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

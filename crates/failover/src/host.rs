@@ -188,6 +188,7 @@ impl Host {
         tasks.spawn(probe_ledger(follower.clone(), process.clone()));
         tasks.spawn(serve_commands(
             link.accept_streams(StreamKind::Command),
+            self.client.subscribe(),
             process.clone(),
         ));
         tasks.spawn(follow_role(

@@ -11,8 +11,6 @@ from deployment import retry_until
 from host_pair import HostPair
 from rotation_harness import run_scenario
 
-EXPECTED_FAILURE = "got: base_msat=0"
-
 
 def check_fees(cluster, is_control):
     def get_base_msat():

@@ -355,14 +355,50 @@ async fn voter_that_dials_out_reaches_each_active_host() {
             output.contains("7 of 7 voters are healthy").then_some(())
         })
         .await;
-        // `takeover` has no effect on a process that has not yet noticed its replacement.
-        let other_host = if host == FIRST { SECOND } else { FIRST };
-        let address = read_config(&cluster, other_host).metrics_listen.unwrap();
-        wait_until("the other host to be inactive", async || {
-            let metrics = fetch_page(address, "/metrics")?;
-            (metrics.contains("\nlnquorum_failover_active 0")).then_some(())
-        })
-        .await;
     }
     cluster.check_processes().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn takeover_on_a_host_that_has_missed_its_replacement_claims_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
+    options.starts_node = false;
+    let mut cluster = LocalCluster::launch(options).unwrap();
+    let (mut voter_links, closed_port) = (Vec::new(), ReservedPort::reserve().unwrap());
+    let _standby = create_standby(&mut cluster, None, |host, config| {
+        config.failover.as_mut().unwrap().other_host = closed_port.address().to_string();
+        for address in config.voters.values_mut().filter(|_| host == FIRST) {
+            let link = ShapedLink::start(address.parse().unwrap(), LinkConditions::default(), 0);
+            voter_links.push(link.unwrap());
+            *address = voter_links.last().unwrap().get_address().to_string();
+        }
+    });
+    for host in [FIRST, SECOND] {
+        cluster.start(host).unwrap();
+    }
+    let set_partition = |is_partitioned| {
+        let conditions = LinkConditions {
+            is_partitioned,
+            ..LinkConditions::default()
+        };
+        (voter_links.iter()).for_each(|link| link.set_conditions(conditions));
+    };
+    let is_active = async |host| {
+        let address = read_config(&cluster, host).metrics_listen.unwrap();
+        let page = fetch_page(address, "/active");
+        page.is_some_and(|page| page.starts_with("HTTP/1.1 200"))
+    };
+    repeat_on_host(&cluster, FIRST, "takeover").await;
+    set_partition(true);
+    repeat_on_host(&cluster, SECOND, "takeover").await;
+    let result = run_on_host(&cluster, FIRST, "takeover --timeout 1s").await;
+    assert!(result.is_err(), "{result:?}");
+
+    set_partition(false);
+    repeat_on_host(&cluster, FIRST, "takeover").await;
+    wait_until("the first host to be the only active one", async || {
+        (is_active(FIRST).await && !is_active(SECOND).await).then_some(())
+    })
+    .await;
 }

@@ -5,6 +5,7 @@
 //! stored the certificate, because a rotation can void one that only this process has.
 
 pub(crate) mod outbox;
+pub(crate) mod repair;
 pub(crate) mod replay;
 mod writer;
 
@@ -185,7 +186,12 @@ pub(crate) fn restore_memory(node: &Node) {
 
 /// Applies the entries of the latest known state to the node's memory, and acts on those of other processes.
 pub(crate) fn update_memory(node: &Arc<Node>) {
-    for record in apply_entries(node) {
+    act_on_records(node, apply_entries(node));
+}
+
+/// Continues the closes and payments of `records`, which are new to this process.
+fn act_on_records(node: &Arc<Node>, records: Vec<Record>) {
+    for record in records {
         match record {
             Record::CloseRequest(request) => control::closing::resume_close(node, request),
             _ if let Some(hash) = record.get_paid_hash().or(record.get_invoice_hash()) => {
@@ -230,13 +236,17 @@ fn apply_entries(node: &Node) -> Vec<Record> {
             "this host has missed trimmed records, so it cancels its unpaid invoices"
         );
     }
-    let is_new = |record: &Record| {
-        node.fee_policies.apply_record(record);
-        node.payment_history.apply_record(record);
-        node.peer_addresses.apply_record(record);
-        node.close_requests.apply_record(record) | node.invoices.apply_record(record)
-    };
-    changes.records.into_values().filter(is_new).collect()
+    (changes.records.into_values())
+        .filter(|record| apply_record(node, record))
+        .collect()
+}
+
+/// Applies `record` to the node's memory, and tells whether [`act_on_records`] needs it.
+fn apply_record(node: &Node, record: &Record) -> bool {
+    node.fee_policies.apply_record(record);
+    node.payment_history.apply_record(record);
+    node.peer_addresses.apply_record(record);
+    node.close_requests.apply_record(record) | node.invoices.apply_record(record)
 }
 
 /// For the fuzzer: decodes `bytes` as the plaintext of an entry, and encodes that.

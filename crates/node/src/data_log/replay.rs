@@ -6,9 +6,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::DataCipher;
 use lnquorum_protocol::DataLog;
+use lnquorum_storage::Table;
 
 use super::outbox::list_unpublished_invoices;
 use crate::payment_store::{POSITION_TABLE, PaymentStore, Record, TABLE, Write};
+
+/// The index of the entry that has written each record with [`Record::is_ordered_by_log`], by the record's key.
+pub(crate) const ENTRY_INDEX_TABLE: Table = Table(15);
 
 /// The plaintext of an entry. A new format adds a variant.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,7 +39,23 @@ pub(crate) struct Changes {
     pub is_key_replaced: bool,
     /// The last record of each key, so an invoice precedes its receipt.
     pub records: BTreeMap<Vec<u8>, Record>,
+    /// Their rows in [`ENTRY_INDEX_TABLE`].
+    pub entry_indexes: BTreeMap<Vec<u8>, u64>,
     pub position: Position,
+}
+
+impl Record {
+    /// Tells whether only the order of the entries shows which of two records with this key is the later.
+    pub fn is_ordered_by_log(&self) -> bool {
+        self.get_invoice_hash().is_none()
+            && !matches!(
+                self,
+                Self::Part(_)
+                    | Self::Coverage(_)
+                    | Self::CoveredSequence(_)
+                    | Self::CloseRequest(_)
+            )
+    }
 }
 
 impl Position {
@@ -88,8 +108,10 @@ impl Changes {
         cipher: &DataCipher,
         position: Position,
     ) -> Self {
-        let mut records = BTreeMap::<_, Record>::new();
-        for ciphertext in ciphertexts {
+        let (mut records, mut entry_indexes) = (BTreeMap::<_, Record>::new(), BTreeMap::new());
+        let ciphertexts = Vec::from_iter(ciphertexts);
+        let first_index = position.next_index.saturating_sub(ciphertexts.len() as u64);
+        for (ciphertext, entry_index) in ciphertexts.into_iter().zip(first_index..) {
             let entry =
                 (cipher.decrypt(ciphertext)).and_then(|bytes| borsh::from_slice(&bytes).ok());
             let entry_records = match entry {
@@ -105,6 +127,9 @@ impl Changes {
             };
             for record in entry_records {
                 let key = record.encode_key();
+                if record.is_ordered_by_log() {
+                    entry_indexes.insert(key.clone(), entry_index);
+                }
                 if (records.get(&key)).is_none_or(|previous| record.supersedes(previous)) {
                     records.insert(key, record);
                 }
@@ -114,6 +139,7 @@ impl Changes {
             has_new_gap: false,
             is_key_replaced: false,
             records,
+            entry_indexes,
             position,
         }
     }
@@ -135,8 +161,20 @@ impl Changes {
                 writes.push((TABLE, key, Some(borsh::to_vec(&record)?)));
             }
         }
+        let entry_indexes = self.entry_indexes.into_iter();
+        writes.extend(entry_indexes.map(|(key, index)| encode_entry_index(key, index)));
         Ok(writes)
     }
+}
+
+pub(super) fn encode_entry_index(key: Vec<u8>, index: u64) -> Write {
+    (ENTRY_INDEX_TABLE, key, Some(index.to_le_bytes().to_vec()))
+}
+
+/// Returns the row of the record with `key` in [`ENTRY_INDEX_TABLE`]. It blocks on the disk.
+pub(super) fn read_entry_index(store: &PaymentStore, key: &[u8]) -> io::Result<Option<u64>> {
+    let bytes = store.read_value(ENTRY_INDEX_TABLE, key)?;
+    bytes.map(|bytes| borsh::from_slice(&bytes)).transpose()
 }
 
 /// Returns the key of each invoice without a receipt, by its hash. It blocks on the disk.

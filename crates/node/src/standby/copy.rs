@@ -8,7 +8,7 @@ use lnquorum_storage::Table;
 use crate::accounting::HISTORY_TABLES;
 use crate::accounting::journal::Row;
 use crate::data_log::outbox::list_unpublished_invoices;
-use crate::data_log::replay::list_open_invoices;
+use crate::data_log::replay::{ENTRY_INDEX_TABLE, list_open_invoices};
 use crate::payment_store::{PaymentStore, Record, TABLE};
 
 const PAGE_ROW_COUNT: usize = 16_384;
@@ -25,7 +25,7 @@ pub(super) struct StoreScan {
 impl StoreScan {
     pub fn start(store: &PaymentStore) -> io::Result<Self> {
         Ok(Self {
-            tables: [&HISTORY_TABLES[..], &[TABLE]].concat(),
+            tables: [&HISTORY_TABLES[..], &[TABLE, ENTRY_INDEX_TABLE]].concat(),
             first_key: Vec::new(),
             unpublished_invoices: list_unpublished_invoices(store)?,
         })

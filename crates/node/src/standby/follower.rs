@@ -24,6 +24,7 @@ use crate::accounting::{Entry, has_history};
 use crate::channel::Note;
 use crate::data_log::get_log;
 use crate::data_log::outbox::{join_log, read_transferable_records};
+use crate::data_log::repair::{OfferedRecord, list_offered_records};
 use crate::data_log::replay::{Changes, Position};
 use crate::payment_store::PaymentStore;
 
@@ -32,6 +33,8 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A merge takes no further batch at this many entries.
 const MAX_MERGED_COUNT: usize = 65_536;
+/// The records that the active host compares while it delays its own writes.
+const MAX_OFFERED_COUNT: usize = 2048;
 
 /// Follows the active node with a [`PaymentStore`] and a [`StepFollower`].
 pub struct NodeStandby {
@@ -147,6 +150,9 @@ impl Follower {
         self.exchange_messages::<()>(&mut connection, &page.records)
             .await?;
         self.store.commit_writes(page.deletions).await?;
+        if plan.has_gap {
+            self.offer_records(&mut connection).await?;
+        }
         if let Some(shared) = plan.shared {
             self.hand_over_entries(&mut connection, shared).await?;
         }
@@ -180,6 +186,16 @@ impl Follower {
             receive_stream_message(&mut connection.receiver).await
         })
         .await
+    }
+
+    /// Sends this host's records, so that the active one can adopt those that it has missed.
+    async fn offer_records(&self, connection: &mut Connection) -> io::Result<()> {
+        let records = self.store.run_blocking(list_offered_records).await?;
+        for page in records.chunks(MAX_OFFERED_COUNT) {
+            self.exchange_messages::<()>(connection, &page).await?;
+        }
+        let end = Vec::<OfferedRecord>::new();
+        (self.wait_for_network(send_stream_message(&connection.sender, &end))).await
     }
 
     /// Sends the entries after `shared` and those in the notes, and then returns the history to `shared`.

@@ -14,6 +14,7 @@ pub use self::follower::NodeStandby;
 pub(crate) use self::source::serve_standby;
 use crate::accounting::Entry;
 use crate::accounting::journal::{BatchId, Row};
+use crate::data_log::repair::OfferedRecord;
 use crate::data_log::replay::Position;
 
 /// The standby's first message.
@@ -24,14 +25,16 @@ struct Greeting {
     batch_ids: Vec<BatchId>,
 }
 
-/// The active node's answer. The standby then sends the outcomes and close requests in its outbox. After a
-/// `shared` batch, it also sends lists of entries, of which the last is
-/// empty, and each is acknowledged once it is durable.
+/// The active node's answer. The standby then sends the outcomes and close requests in its outbox. With
+/// `has_gap`, it sends lists of its records, and after a `shared` batch, lists of entries. Of each kind, the last
+/// list is empty, and the others are acknowledged once they are durable.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Plan {
     shared: Option<BatchId>,
     /// Whether the updates go into a new store, which then replaces the standby's.
     is_copying: bool,
+    /// Whether the active host has missed trimmed entries of the data log.
+    has_gap: bool,
 }
 
 type MergedEntries = Vec<Entry>;
@@ -61,4 +64,5 @@ pub fn reencode_standby_message(bytes: &[u8]) -> Option<Vec<u8>> {
     }
     (reencode::<Update>(bytes).or_else(|| reencode::<Greeting>(bytes)))
         .or_else(|| reencode::<Plan>(bytes).or_else(|| reencode::<MergedEntries>(bytes)))
+        .or_else(|| reencode::<Vec<OfferedRecord>>(bytes))
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::copy::StoreScan;
 use super::{Greeting, MergedEntries, Plan, Update};
 use crate::accounting::journal::{BatchId, Journal, read_batch};
+use crate::data_log::repair::{OfferedRecord, adopt_missed_records};
 use crate::data_log::replay::Position;
 use crate::data_log::{adopt_records, get_log, wait_until_stored};
 use crate::node::Node;
@@ -80,9 +81,15 @@ async fn serve_connection(node: &Arc<Node>, mut connection: Connection) -> io::R
         node.accounting.retain_journal().await?,
     );
     let shared = (store.run_blocking(move |store| find_shared_batch(store, &batch_ids))).await?;
-    let has_repairable_gap = position.has_gap && !node.data_log.stored.borrow().has_gap;
+    let has_gap = node.data_log.stored.borrow().has_gap;
+    let has_repairable_gap = position.has_gap && !has_gap;
     let is_copying = shared.is_none() || !position.is_within(&log) || has_repairable_gap;
-    send_stream_message(&connection.sender, &Plan { shared, is_copying }).await?;
+    let plan = Plan {
+        shared,
+        is_copying,
+        has_gap,
+    };
+    send_stream_message(&connection.sender, &plan).await?;
     let (adopter, records) = (
         node.clone(),
         receive_stream_message(&mut connection.receiver).await?,
@@ -90,6 +97,9 @@ async fn serve_connection(node: &Arc<Node>, mut connection: Connection) -> io::R
     // The memory has them first, so their write must not be cancelled.
     tokio::spawn(async move { adopt_records(&adopter, records).await }).await??;
     send_stream_message(&connection.sender, &()).await?;
+    if has_gap {
+        merge_records(node, &mut connection, position).await?;
+    }
     if let Some(shared) = shared {
         merge_entries(node, &mut connection, shared).await?;
     }
@@ -116,6 +126,24 @@ fn find_shared_batch(store: &PaymentStore, batch_ids: &[BatchId]) -> io::Result<
         }
     }
     Ok(None)
+}
+
+/// Adopts the records that this host has missed from a standby at `position`.
+async fn merge_records(
+    node: &Arc<Node>,
+    connection: &mut Connection,
+    position: Position,
+) -> io::Result<()> {
+    loop {
+        let offered: Vec<OfferedRecord> = receive_stream_message(&mut connection.receiver).await?;
+        if offered.is_empty() {
+            return Ok(());
+        }
+        // The memory must follow the store, so this must not be cancelled.
+        let node = node.clone();
+        tokio::spawn(async move { adopt_missed_records(&node, offered, position).await }).await??;
+        send_stream_message(&connection.sender, &()).await?;
+    }
 }
 
 async fn merge_entries(

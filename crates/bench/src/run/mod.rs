@@ -64,6 +64,8 @@ pub const PLOT_FILE: &str = "latency.svg";
 const INPUT_QUEUE_CAPACITY: usize = 65_536;
 /// The history check starts once no voter has made progress in its catch-up for this long.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The peers disconnect if a `commitment_signed` has no answer for this long, as lnd does.
+const PEER_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// A long load mines no more blocks than this, so that held HTLCs stay far from their expiry.
 const MAX_LOAD_BLOCK_COUNT: u32 = 100;
@@ -251,6 +253,8 @@ pub async fn run_benchmark(
         start,
     };
     let reconnect_times = load.run().await?;
+    let reestablished_channels =
+        session.list_channels(|_, state| state.find_usable_time(start).is_some());
     let (usage_after, usage_duration) = (target.testbed.read_usage().await?, usage_start.elapsed());
     // Written again after the check, which can fail or be interrupted.
     let directory = &options.output_directory;
@@ -342,6 +346,7 @@ pub async fn run_benchmark(
             &evidence.history,
             start..start + workload.get_duration(),
         ),
+        reestablished_channel_count: reestablished_channels.len(),
         node_faults: outages::report_node_faults(&evidence.history, workload, start),
         resumptions: resumptions::report_resumptions(
             &session,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::Latency;
+use crate::load::arrivals::ARRIVALS_PER_FORWARD;
 use crate::load::{ForwardRecord, History};
 use crate::workload::Burst;
 use lnquorum_testkit::clock::{Timestamp, to_milliseconds};
@@ -19,6 +20,8 @@ const MAX_LATENCY_FACTOR: f64 = 2.0;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct BurstRecovery {
     pub forwarded_latency_ms: Latency,
+    pub completed_per_s: f64,
+    pub max_wait_ms: f64,
     pub last_refusal_ms: f64,
     /// `None` if the load ends before the recovery, or begins with the burst.
     pub recovery_ms: Option<f64>,
@@ -58,7 +61,18 @@ impl BurstRecovery {
             .filter_map(|forward| forward.scheduled_at)
             .max()?;
         let forwarded = history.select_arrivals(ForwardRecord::is_forwarded);
+        let end_times =
+            (history.forwards.iter()).filter_map(|forward| history.find_forward_end(forward));
+        let completed_count = end_times.filter(|time| (start..end).contains(time)).count();
+        let waits = history.forwards.iter().filter_map(|forward| {
+            let end_time =
+                (forward.find_fail_back_time()).or_else(|| history.find_forward_end(forward));
+            Some(end_time?.duration_since(forward.scheduled_at?))
+        });
         Some(Self {
+            completed_per_s: (completed_count * ARRIVALS_PER_FORWARD) as f64
+                / end.duration_since(start).as_secs_f64(),
+            max_wait_ms: to_milliseconds(waits.max().unwrap_or_default()),
             forwarded_latency_ms: Latency::from_arrivals(&forwarded),
             last_refusal_ms: (refusal_times.iter().max())
                 .map_or(0.0, |time| to_milliseconds(time.duration_since(end))),
@@ -107,6 +121,16 @@ mod tests {
             updates_per_s: 0.0,
         };
         BurstRecovery::measure(&history, &[burst], to_time(0)).unwrap()
+    }
+
+    #[test]
+    fn goodput_counts_the_forwards_that_end_during_the_burst() {
+        let burst = measure_burst(|time_ms| match time_ms {
+            1_000..1_300 => None,
+            1_300 => Some(500),
+            _ => Some(10),
+        });
+        assert_eq!((burst.completed_per_s, burst.max_wait_ms), (24.0, 2_000.0));
     }
 
     #[test]

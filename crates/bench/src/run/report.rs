@@ -45,6 +45,8 @@ pub struct Report {
     pub jam: Option<JamReport>,
     /// The longest time of the load without a completed forward.
     pub outage_ms: f64,
+    /// The channels whose peer has reconnected during the load, for any reason.
+    pub reestablished_channel_count: usize,
     pub node_faults: Vec<NodeFaultReport>,
     pub resumptions: Vec<super::ResumptionReport>,
     pub released_held_forward_count: u64,
@@ -227,6 +229,11 @@ impl std::fmt::Display for Report {
         writeln!(formatter, "  the others {}", self.other_channels_latency_ms)?;
         if let Some(burst) = &self.burst {
             writeln!(formatter, "  forwarded  {}", burst.forwarded_latency_ms)?;
+            writeln!(
+                formatter,
+                "Burst        goodput {:.0} arrivals/s, longest wait {:.0} ms",
+                burst.completed_per_s, burst.max_wait_ms
+            )?;
         }
         for fault in &self.node_faults {
             writeln!(formatter, "Node fault   {fault}")?;

@@ -169,6 +169,7 @@ impl Target {
             peer_count: workload.get_peer_count(),
             options: PeerOptions {
                 closes_on_error: false,
+                reply_timeout: Some(super::PEER_REPLY_TIMEOUT),
                 ..PeerOptions::new(workload.seed).with_format(format)
             },
         };

@@ -113,6 +113,7 @@ impl Testbed {
             format!("--seed={}", workload.seed),
             format!("--round-trip-ms={}", workload.peers.round_trip_ms),
             "--no-close-on-error".into(),
+            format!("--reply-timeout-s={}", super::PEER_REPLY_TIMEOUT.as_secs()),
         ];
         if (workload.faults.iter()).any(|fault| fault.kind == FaultKind::Failover) {
             testbed.standby = Some(Standby::create(&mut testbed.cluster)?);

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use lnquorum_bench::workload::PeerProfile;
@@ -48,6 +49,9 @@ pub struct Args {
     /// Do not broadcast the latest commitment when the node sends `error`.
     #[arg(long)]
     no_close_on_error: bool,
+    /// Reconnect if the node has not answered a `commitment_signed` for this long. Default: never.
+    #[arg(long)]
+    reply_timeout_s: Option<u32>,
 }
 
 /// Prints the control socket's address, and runs the peers while one controller is connected.
@@ -69,6 +73,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             options: PeerOptions {
                 uses_shachain: args.shachain,
                 closes_on_error: !args.no_close_on_error,
+                reply_timeout: args
+                    .reply_timeout_s
+                    .map(|seconds| Duration::from_secs(seconds.into())),
                 ..PeerOptions::new(args.seed).with_format(match args.anchors {
                     true => CommitmentFormat::Anchors,
                     false => CommitmentFormat::ZeroFee,

@@ -15,10 +15,12 @@ pub(crate) mod keys;
 mod listener;
 pub(crate) mod musig;
 mod peer;
+mod reply_timeout;
 mod shards;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::ChannelId;
@@ -65,6 +67,8 @@ pub struct PeerOptions {
     pub formats: [CommitmentFormat; 2],
     /// Reports each message of a channel as [`ChannelEvent::MessageExchanged`].
     pub reports_messages: bool,
+    /// Reconnects if the node has not answered a `commitment_signed` for this long.
+    pub reply_timeout: Option<Duration>,
 }
 
 impl PeerOptions {
@@ -77,6 +81,7 @@ impl PeerOptions {
             defers_funding: false,
             formats: [CommitmentFormat::ZeroFee; 2],
             reports_messages: false,
+            reply_timeout: None,
         }
     }
 

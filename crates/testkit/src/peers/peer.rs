@@ -17,6 +17,7 @@ use super::channel::{Negotiation, Outbox, PeerChannel, Violation};
 use super::connection::{Connection, ConnectionEvent};
 use super::funding::{FundingRequest, Watcher};
 use super::keys::ChannelKeys;
+use super::reply_timeout::ReplyDeadlines;
 use super::{
     ChannelAction, ChannelEvent, Command, ConnectionAction, DropPoint, EventKind, OutputSpend,
     SavedChannel, Shared, TransactionKind,
@@ -52,6 +53,7 @@ pub(super) struct Peer {
     created_channel_count: u32,
     /// Channels that have had an input in the current batch.
     touched_ids: BTreeSet<ChannelId>,
+    reply_deadlines: ReplyDeadlines,
     outbox: Outbox,
     events: Vec<EventKind>,
     funding_requests: Vec<FundingRequest>,
@@ -70,6 +72,7 @@ impl Peer {
             channels: BTreeMap::new(),
             created_channel_count: 0,
             touched_ids: BTreeSet::new(),
+            reply_deadlines: ReplyDeadlines::default(),
             outbox: Outbox::default(),
             events: Vec::new(),
             funding_requests: Vec::new(),
@@ -101,6 +104,10 @@ impl Peer {
                 if let Some(channel) = self.channels.get_mut(&channel_id) {
                     let is_slow = channel.is_commitment_due() && channel.has_large_commitments();
                     run_computation(is_slow, || channel.send_due_messages(&mut self.outbox));
+                    if let Some(timeout) = self.shared.config.options.reply_timeout {
+                        let number = channel.get_awaited_number();
+                        (self.reply_deadlines).set_awaited_number(channel_id, number, timeout);
+                    }
                 }
             }
             self.flush_outputs().await;
@@ -122,6 +129,7 @@ impl Peer {
                         ConnectionEvent::Received(message) => self.receive_message(*message),
                         ConnectionEvent::Closed => self.drop_connection(false),
                     },
+                    () = self.reply_deadlines.wait_for_timeout() => self.drop_connection(false),
                 }
     }
 
@@ -401,6 +409,7 @@ impl Peer {
     fn drop_connection(&mut self, redials_at_once: bool) {
         self.connection.redial(redials_at_once);
         self.outbox.messages.clear();
+        self.reply_deadlines = ReplyDeadlines::default();
         if !std::mem::take(&mut self.is_initialized) {
             return;
         }

@@ -8,12 +8,12 @@ use lnquorum_channel::wire::{ChannelId, ErrorMessage, Message, NodeKey, Ping};
 use lnquorum_node::control::ControlClient;
 use lnquorum_setup::{Name, NodeLimits};
 use lnquorum_testkit::cluster::{LocalCluster, Process};
-use lnquorum_testkit::peers::{Command, ConnectionAction};
+use lnquorum_testkit::peers::{ChannelEvent, Command, ConnectionAction, Resolution};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::fixture::{Fixture, TIMEOUT, wait_until};
+use super::fixture::{Fixture, TIMEOUT, enable_vote_deferral, wait_until};
 use super::proxy::Sender;
 use super::raw_peer::RawPeer;
 use crate::admin::run_command;
@@ -197,4 +197,27 @@ async fn idle_connections_do_not_block_the_control_port() {
     control.get_info().await.unwrap();
     fixture.control.get_info().await.unwrap();
     assert_still_open(streams.last_mut().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn peer_with_a_reply_timeout_leaves_a_node_that_only_answers_pings() {
+    let prepare = async |cluster: &mut LocalCluster| enable_vote_deferral(cluster, 0..4);
+    let mut fixture = Fixture::resume(|_| {}, prepare, &[]).await;
+    let (peer_index, action) = (None, ConnectionAction::GoOffline);
+    (fixture.send_command(Command::Connection { peer_index, action })).await;
+    fixture.wait_for_peer_count(0).await;
+    fixture.peer_options.reply_timeout = Some(Duration::from_secs(1));
+    fixture.start_peers(&[]).await;
+    (fixture.incoming, fixture.outgoing) =
+        tokio::join!(fixture.open_from_peer(0), fixture.open_from_peer(1));
+    fixture.set_vote_deferral(true).await;
+    // Only the first forward is signed, so the disconnection discards the later ones.
+    wait_until("the peer to discard an unsigned HTLC", async || {
+        fixture.send_forward(Resolution::Fail).await;
+        let is_discarded = |(_, event): &(_, ChannelEvent)| {
+            matches!(event, ChannelEvent::HtlcRefused { reason, .. } if reason.contains("connection dropped"))
+        };
+        fixture.take_events().iter().any(is_discarded).then_some(())
+    })
+    .await;
 }

@@ -37,6 +37,12 @@ impl PeerChannel {
         has_updates && self.remote_pending.is_none()
     }
 
+    /// Returns the number of the commitment whose `revoke_and_ack` the node owes.
+    pub fn get_awaited_number(&self) -> Option<u64> {
+        let pending = self.remote_pending.as_ref().filter(|_| self.can_update());
+        pending.map(|state| state.number)
+    }
+
     /// Sends `commitment_signed` if one is due.
     pub(super) fn sign_updates(&mut self, outbox: &mut Outbox) -> Result<(), Violation> {
         if self.is_commitment_due() {

@@ -16,6 +16,7 @@ mod context;
 mod error;
 mod fee;
 mod format;
+pub mod invoice;
 mod keys;
 mod parameters;
 mod scripts;

@@ -1,10 +1,13 @@
 //! Payments to the node. A preimage stays on the node until its parts add up, and each invoice is
 //! paid once.
 
+pub(crate) mod commands;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_client::{ClientError, PaymentHost, PaymentVerdict};
 use lnquorum_protocol::ledger::LedgerView;
@@ -15,7 +18,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::channel::Outcome;
-use crate::control::{ControlError, Invoice};
 use crate::data_log::replay::Entry as LogEntry;
 use crate::data_log::{append_record, check_capacity, update_memory};
 use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
@@ -38,12 +40,34 @@ pub(crate) struct Invoices {
     early_receipts: Mutex<BTreeMap<[u8; 32], Record>>,
     /// The waiting parts of invoices that another process has closed.
     displaced_parts: Mutex<Vec<Source>>,
+    /// An outcome can precede its invoice. It is locked after `entries`.
+    outcomes: Mutex<BTreeMap<[u8; 32], InvoiceOutcome>>,
+}
+
+/// What a BOLT 11 invoice has in addition to its preimage and amount.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InvoiceTerms {
+    payment_secret: [u8; 32],
+    created_at_s: u64,
+    expires_at_s: u64,
+    description: String,
+    /// The signed invoice.
+    text: String,
+}
+
+/// How an invoice has ended. A payment that was accepted before a cancellation overrides it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum InvoiceOutcome {
+    Cancelled,
+    /// Only BOLT 11 invoices get this record. A [`Record::Receipt`] precedes the decision.
+    Paid,
 }
 
 struct Entry {
     preimage: [u8; 32],
     /// 0 accepts any amount.
     amount_msat: u64,
+    terms: Option<Arc<InvoiceTerms>>,
     status: Status,
     /// Whether the store has a [`Record::LegacyReceipt`].
     has_legacy_receipt: bool,
@@ -60,25 +84,32 @@ enum Status {
     Paid(Vec<Source>),
 }
 
+impl Entry {
+    fn is_expired(&self, now_s: u64) -> bool {
+        (self.terms.as_ref()).is_some_and(|terms| terms.expires_at_s <= now_s)
+    }
+}
+
 impl Invoices {
     /// Applies a record of the store or the data log. Returns whether it has closed an invoice for HTLCs that
     /// this process has not decided on.
     pub fn apply_record(&self, record: &Record) -> bool {
         let (payment_hash, sources) = match record {
-            &Record::Invoice {
+            Record::Invoice {
                 preimage,
                 amount_msat,
+            } => return self.insert_entry(*preimage, *amount_msat, None),
+            Record::Bolt11Invoice {
+                preimage,
+                amount_msat,
+                terms,
+            } => return self.insert_entry(*preimage, *amount_msat, Some(terms.clone())),
+            Record::InvoiceOutcome {
+                payment_hash,
+                outcome,
             } => {
-                let payment_hash = compute_payment_hash(&preimage);
-                self.entries.lock().entry(payment_hash).or_insert(Entry {
-                    preimage,
-                    amount_msat,
-                    status: Status::Open(Vec::new()),
-                    has_legacy_receipt: false,
-                    is_recorded: false,
-                });
-                let receipt = self.early_receipts.lock().remove(&payment_hash);
-                return receipt.is_some_and(|receipt| self.apply_record(&receipt));
+                self.insert_outcome(*payment_hash, *outcome);
+                return false;
             }
             Record::Receipt {
                 payment_hash,
@@ -123,6 +154,42 @@ impl Invoices {
         true
     }
 
+    /// Returns the result of [`Self::apply_record`].
+    fn insert_entry(
+        &self,
+        preimage: [u8; 32],
+        amount_msat: u64,
+        terms: Option<Arc<InvoiceTerms>>,
+    ) -> bool {
+        let payment_hash = compute_payment_hash(&preimage);
+        self.entries.lock().entry(payment_hash).or_insert(Entry {
+            preimage,
+            amount_msat,
+            terms,
+            status: Status::Open(Vec::new()),
+            has_legacy_receipt: false,
+            is_recorded: false,
+        });
+        let receipt = self.early_receipts.lock().remove(&payment_hash);
+        receipt.is_some_and(|receipt| self.apply_record(&receipt))
+    }
+
+    fn insert_outcome(&self, payment_hash: [u8; 32], outcome: InvoiceOutcome) {
+        let mut entries = self.entries.lock();
+        (self.outcomes.lock().entry(payment_hash))
+            .and_modify(|known| *known = outcome.max(*known))
+            .or_insert(outcome);
+        if let Some(Status::Open(waiting)) =
+            (entries.get_mut(&payment_hash)).map(|entry| &mut entry.status)
+        {
+            (self.displaced_parts.lock()).extend(waiting.drain(..).map(|(source, _)| source));
+        }
+    }
+
+    fn get_outcome(&self, payment_hash: &[u8; 32]) -> Option<InvoiceOutcome> {
+        self.outcomes.lock().get(payment_hash).copied()
+    }
+
     /// Drops the unpaid invoices other than `kept`, and returns their number.
     pub fn cancel_open_invoices(&self, kept: &BTreeSet<[u8; 32]>) -> usize {
         let mut entries = self.entries.lock();
@@ -151,31 +218,6 @@ impl Invoices {
             |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
         )
     }
-}
-
-/// Returns a new invoice once it survives this host.
-pub(crate) async fn create_invoice(node: &Node, amount_msat: u64) -> Result<Invoice, ControlError> {
-    let preimage = node.client.generate_randomness();
-    let result = append_record(
-        node,
-        Record::Invoice {
-            preimage,
-            amount_msat,
-        },
-    )
-    .await;
-    // Nobody can pay an invoice whose hash was not returned.
-    result.map_err(|error| match error {
-        ControlError::Pending(_) => {
-            ControlError::Unavailable("timed out storing the invoice".into())
-        }
-        other => other,
-    })?;
-    let payment_hash = compute_payment_hash(&preimage);
-    Ok(Invoice {
-        payment_hash,
-        amount_msat,
-    })
 }
 
 /// Lets the [`lnquorum_client::PaymentReceiver`] act on the node's channels and invoices.
@@ -299,12 +341,15 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
     let Some(entry) = entries.get_mut(&htlc.payment_hash) else {
         return reject_part();
     };
+    let has_ended = entry.is_expired(node.client.get_time_s())
+        || node.invoices.get_outcome(&htlc.payment_hash).is_some();
     let sources: Vec<_> = match &mut entry.status {
         Status::Paid(sources) if sources.contains(&source) => {
             return node.send_outcome(source, Outcome::Fulfilled(entry.preimage));
         }
         Status::Settling(receipt) if receipt.contains(&source) => return,
         Status::Paid(_) | Status::Settling(_) => return reject_part(),
+        Status::Open(_) if has_ended => return reject_part(),
         Status::Open(parts) => {
             for (part, _) in parts.extract_if(.., |(part, _)| is_unclaimable(node, *part)) {
                 fail_part(node, part, &MPP_TIMEOUT);
@@ -369,6 +414,7 @@ async fn settle_invoice(
     if invoices.is_settling(&payment_hash, &sources) {
         if is_settled {
             invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
+            record_paid_outcome(&node, payment_hash).await;
         // Without an unsettled part, the states no longer tell whether the invoice was paid.
         } else if has_unsettled_part(&node, &sources)
             && find_listed_parts(&node, &payment_hash).is_none()
@@ -382,6 +428,20 @@ async fn settle_invoice(
             _ => MPP_TIMEOUT,
         };
         (sources.iter()).for_each(|&source| refuse_part(&node, source, &reason));
+    }
+}
+
+/// Lets later processes list a BOLT 11 invoice as paid.
+async fn record_paid_outcome(node: &Node, payment_hash: [u8; 32]) {
+    let has_terms = |entry: &Entry| entry.terms.is_some();
+    if (node.invoices.entries.lock().get(&payment_hash)).is_some_and(has_terms) {
+        let outcome = InvoiceOutcome::Paid;
+        let record = Record::InvoiceOutcome {
+            payment_hash,
+            outcome,
+        };
+        // The error stops the node.
+        node.data_log.store.write_record(record).await.ok();
     }
 }
 

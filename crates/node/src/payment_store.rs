@@ -19,6 +19,7 @@ use tokio::sync::{Notify, RwLock, RwLockWriteGuard, SetOnce};
 
 use crate::close_requests::CloseRequest;
 use crate::fee_policy::FeePolicy;
+use crate::invoices::{InvoiceOutcome, InvoiceTerms};
 use crate::legacy;
 use crate::payment_history::{Coverage, Part, PartKey};
 
@@ -93,6 +94,15 @@ pub(crate) enum Record {
         addresses: Vec<String>,
     },
     CloseRequest(CloseRequest),
+    Bolt11Invoice {
+        preimage: [u8; 32],
+        amount_msat: u64,
+        terms: Arc<InvoiceTerms>,
+    },
+    InvoiceOutcome {
+        payment_hash: [u8; 32],
+        outcome: InvoiceOutcome,
+    },
 }
 
 /// The order of the variants makes an invoice load before its receipt.
@@ -106,6 +116,7 @@ enum RecordKey {
     CoveredSequence,
     PeerAddresses([u8; 33]),
     CloseRequest(Slot, bool),
+    InvoiceOutcome([u8; 32]),
 }
 
 impl PaymentStore {
@@ -419,10 +430,13 @@ impl Record {
     /// Returns the key under which the record is stored.
     pub fn encode_key(&self) -> Vec<u8> {
         let key = match self {
-            Self::Invoice { preimage, .. } => RecordKey::Invoice(compute_payment_hash(preimage)),
+            Self::Invoice { preimage, .. } | Self::Bolt11Invoice { preimage, .. } => {
+                RecordKey::Invoice(compute_payment_hash(preimage))
+            }
             Self::Receipt { payment_hash, .. } | Self::LegacyReceipt { payment_hash, .. } => {
                 RecordKey::Receipt(*payment_hash)
             }
+            Self::InvoiceOutcome { payment_hash, .. } => RecordKey::InvoiceOutcome(*payment_hash),
             Self::Coverage(_) => RecordKey::Coverage,
             Self::CoveredSequence(_) => RecordKey::CoveredSequence,
             Self::Part(part) => RecordKey::Part(part.get_key()),
@@ -448,6 +462,9 @@ impl Record {
             (Self::CloseRequest(request), Self::CloseRequest(known)) => {
                 request.change_count > known.change_count
             }
+            (Self::InvoiceOutcome { outcome, .. }, Self::InvoiceOutcome { outcome: known, .. }) => {
+                outcome > known
+            }
             _ => self != known,
         }
     }
@@ -466,14 +483,19 @@ impl Record {
     pub fn needs_earlier_entries(&self) -> bool {
         matches!(
             self,
-            Self::Invoice { .. } | Self::Coverage(_) | Self::CoveredSequence(_)
+            Self::Invoice { .. }
+                | Self::Bolt11Invoice { .. }
+                | Self::Coverage(_)
+                | Self::CoveredSequence(_)
         )
     }
 
     /// Returns the hash of the invoice that this record creates.
     pub fn get_invoice_hash(&self) -> Option<[u8; 32]> {
         match self {
-            Self::Invoice { preimage, .. } => Some(compute_payment_hash(preimage)),
+            Self::Invoice { preimage, .. } | Self::Bolt11Invoice { preimage, .. } => {
+                Some(compute_payment_hash(preimage))
+            }
             _ => None,
         }
     }

@@ -2,11 +2,12 @@
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, stop_cluster_owner};
 
 const READY_LINE: &str = "The cluster is running.";
@@ -54,6 +55,9 @@ struct UpArgs {
     /// Seconds between the ledger's blocks. With 0 it mines only on request.
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     block_interval_s: u32,
+    /// Use the ledger of the running cluster in DIR, so that the two nodes can have channels.
+    #[arg(long, value_name = "DIR", conflicts_with = "block_interval_s")]
+    ledger_of: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -80,8 +84,14 @@ fn start_in_background(args: &UpArgs) -> anyhow::Result<()> {
         .args([
             format!("--threshold={}", args.threshold),
             format!("--devices={}", args.devices),
-            format!("--block-interval-s={}", args.block_interval_s),
         ])
+        .args(match &args.ledger_of {
+            Some(directory) => ["--ledger-of".into(), directory.clone().into_os_string()],
+            None => [
+                "--block-interval-s".into(),
+                args.block_interval_s.to_string().into(),
+            ],
+        })
         .args(args.witnesses.map(|count| format!("--witnesses={count}")))
         .args(args.watchtower.then_some("--watchtower"))
         .args(args.no_node.then_some("--no-node"))
@@ -114,6 +124,7 @@ async fn run_in_foreground(args: UpArgs) -> anyhow::Result<()> {
         device_count: args.devices,
         witness_count: args.witnesses,
         starts_node: !args.no_node,
+        shared_ledger_url: args.ledger_of.as_deref().map(read_ledger_url).transpose()?,
         block_interval: (args.block_interval_s > 0)
             .then(|| Duration::from_secs(args.block_interval_s.into())),
         ..ClusterOptions::for_deployment(std::env::current_exe()?, args.dir)
@@ -121,6 +132,12 @@ async fn run_in_foreground(args: UpArgs) -> anyhow::Result<()> {
     print_processes(&cluster);
     shutdown.await;
     Ok(cluster.stop_all()?)
+}
+
+fn read_ledger_url(directory: &Path) -> anyhow::Result<String> {
+    let config: CoordinatorConfig = read_toml(&directory.join("node").join(CONFIG_FILE))
+        .with_context(|| format!("{} has no local cluster", directory.display()))?;
+    Ok(config.ledger.url)
 }
 
 fn print_processes(cluster: &LocalCluster) {

@@ -15,6 +15,8 @@ use lnquorum_setup::rotation::FencedMarker;
 use lnquorum_setup::{
     CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, DATA_DIRECTORY, ProposalFile, read_toml,
 };
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// This run reached no node and did nothing, but an earlier run can still take effect.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +43,16 @@ impl NodeDirectory {
         let client = self.connect_socket().await?;
         client.get_info().await?;
         Ok(client)
+    }
+
+    /// Sends `request`, and prints its answer as JSON.
+    pub async fn print_answer<T: Serialize + DeserializeOwned>(
+        &self,
+        request: Request,
+    ) -> anyhow::Result<()> {
+        let answer: T = self.connect().await?.call(request).await?;
+        println!("{}", serde_json::to_string_pretty(&answer)?);
+        Ok(())
     }
 
     /// Returns the source of the history and the fees. Only this host may have them, and its node may be

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::channel::ChannelHandle;
 use crate::data_log::append_record;
-use crate::invoices::create_invoice;
+use crate::invoices::commands::{cancel_invoice, create_invoice, find_invoice, list_invoices};
 use crate::node::{Node, get_offer_height};
 use crate::payment_store::Record;
 use crate::{NodeHandle, opening, payments, reservations};
@@ -107,6 +107,11 @@ async fn execute_request(handle: &NodeHandle, request: Request) -> Result<Value,
         }
         Request::CreateInvoice { amount_msat } => {
             encode_answer(create_invoice(node, amount_msat).await?)
+        }
+        Request::ListInvoices => encode_answer(list_invoices(node, None)),
+        Request::ShowInvoice { payment_hash } => encode_answer(find_invoice(node, payment_hash)?),
+        Request::CancelInvoice { payment_hash } => {
+            encode_answer(cancel_invoice(node, payment_hash).await?)
         }
         Request::Pay(request) => encode_answer(payments::send_payment(node, request).await?),
         Request::Withdraw { approval } => {

@@ -56,6 +56,20 @@ pub enum Request {
         /// The least amount that the node accepts.
         amount_msat: u64,
     },
+    /// Answered with a list of [`super::InvoiceSummary`], the oldest first.
+    ListInvoices,
+    /// Answered with an [`super::InvoiceSummary`].
+    ShowInvoice {
+        /// The invoice's hash.
+        #[serde(with = "hex")]
+        payment_hash: [u8; 32],
+    },
+    /// Answered with an [`super::InvoiceSummary`] once no host accepts a payment of the invoice.
+    CancelInvoice {
+        /// The invoice's hash.
+        #[serde(with = "hex")]
+        payment_hash: [u8; 32],
+    },
     /// Answered with a [`PaymentReceipt`] once the payment is fulfilled.
     Pay(PayRequest),
     /// Answered with the [`Txid`] of each transaction of an approved withdrawal, once the ledger has all.
@@ -108,6 +122,7 @@ impl Request {
                 | Self::CloseChannel { .. }
                 | Self::CloseChannelAtFeerate { .. }
                 | Self::Pay(_)
+                | Self::CancelInvoice { .. }
                 | Self::Withdraw { .. }
                 | Self::SetDefaultFee(_)
                 | Self::SetChannelFee { .. }

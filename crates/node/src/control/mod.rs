@@ -9,6 +9,7 @@ pub(crate) mod closing;
 mod handlers;
 mod message;
 mod opening;
+mod payment_message;
 mod server;
 
 pub use channel_details::{ChannelDetails, HtlcStatus, HtlcSummary};
@@ -16,4 +17,5 @@ pub use client::ControlClient;
 pub(crate) use handlers::handle_request;
 pub use message::*;
 pub use opening::*;
+pub use payment_message::*;
 pub(crate) use server::{create_token, serve_clients};

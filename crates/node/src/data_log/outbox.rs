@@ -29,8 +29,8 @@ pub(crate) fn join_log(store: &PaymentStore) -> io::Result<Position> {
     }
     let mut records = store.read_records()?;
     records.retain(Record::is_published);
-    // No host may have an invoice without its receipt.
-    records.sort_by_key(|record| record.get_paid_hash().is_none());
+    // No host may have an invoice without its receipt or its cancellation.
+    records.sort_by_key(|record| record.get_invoice_hash().is_some());
     let mut writes = store.build_outbox_writes(&records)?;
     writes.push(Position::default().encode_write()?);
     store.commit_blocking(writes)?;

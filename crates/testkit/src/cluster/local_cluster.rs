@@ -124,9 +124,15 @@ impl LocalCluster {
                 .starts_second_watchtower
                 .then_some(Process::SecondWatchtower),
         ];
-        let is_ledger_new = !self.children.contains_key(&Process::Ledger);
-        self.start(Process::Ledger)?;
-        self.wait_until_listening(Process::Ledger)?;
+        let is_ledger_new = match self.options.shared_ledger_url {
+            Some(_) => self.children.is_empty(),
+            None => {
+                let is_new = !self.children.contains_key(&Process::Ledger);
+                self.start(Process::Ledger)?;
+                self.wait_until_listening(Process::Ledger)?;
+                is_new
+            }
+        };
         if is_ledger_new && self.options.funds_fee_reserve {
             self.fund_fee_reserve()?;
         }
@@ -435,7 +441,8 @@ impl LocalCluster {
 
     /// Returns the ledger's address.
     pub fn get_ledger_config(&self) -> RpcConfig {
-        RpcConfig::new(format!("http://{}", self.ports[&Process::Ledger].address()))
+        let own_url = format!("http://{}", self.ports[&Process::Ledger].address());
+        RpcConfig::new(self.options.shared_ledger_url.clone().unwrap_or(own_url))
     }
 
     fn get_snapshot_path(&self, process: Process) -> PathBuf {

@@ -77,6 +77,8 @@ pub struct ClusterOptions {
     pub dial_out_voters: Vec<u8>,
     /// With a value, the ledger is pruned and has no `txindex`. The default is `LNQUORUM_RETAINED_BLOCKS`.
     pub retained_block_count: Option<u32>,
+    /// The simulated ledger of another cluster, to use instead of a new one.
+    pub shared_ledger_url: Option<String>,
 }
 
 impl ClusterOptions {
@@ -100,6 +102,7 @@ impl ClusterOptions {
             has_small_pools: true,
             light_voters: Vec::new(),
             dormant_voter: None,
+            shared_ledger_url: None,
             dial_out_voters: Vec::new(),
             retained_block_count: std::env::var("LNQUORUM_RETAINED_BLOCKS")
                 .ok()

@@ -5,6 +5,7 @@ use std::{fmt, io};
 use bitcoin::hashes::{Hash, HashEngine, sha256};
 use bitcoin::secp256k1::SecretKey;
 use bitcoin::secp256k1::ecdh::SharedSecret;
+use bitcoin::secp256k1::ecdsa::RecoverableSignature;
 use lnquorum_crypto::{IdentityKey, Point};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::hkdf;
@@ -86,6 +87,11 @@ impl NodeKey {
 
     pub fn get_node_id(&self) -> Point {
         self.point
+    }
+
+    /// Signs the hash of a BOLT 11 invoice.
+    pub fn sign_invoice(&self, hash: &bitcoin::secp256k1::Message) -> RecoverableSignature {
+        bitcoin::secp256k1::Secp256k1::signing_only().sign_ecdsa_recoverable(hash, &self.secret)
     }
 }
 

@@ -73,6 +73,13 @@ async fn fees_and_invoices_survive_the_disk_and_an_invoice_is_paid_once() {
     assert_eq!(pay_invoice(&fixture, &paid).await, HtlcChange::Fulfilled);
     fixture.run_command(SET_DEFAULT_FEE).await.unwrap();
     let unpaid = create_invoice(&fixture).await;
+    let cancelled = create_invoice(&fixture).await;
+    let cancel =
+        |invoice: &Invoice| format!("invoice cancel {}", hex::encode(invoice.payment_hash));
+    let output = fixture.run_command(&cancel(&cancelled)).await.unwrap();
+    assert!(output.contains("\"cancelled\""), "{output}");
+    let message = fixture.run_command(&cancel(&paid)).await.unwrap_err();
+    assert!(message.contains("has accepted a payment"), "{message}");
     wait_for_log(&fixture, |log| {
         let mut windows = log
             .iter_from(0)
@@ -89,6 +96,7 @@ async fn fees_and_invoices_survive_the_disk_and_an_invoice_is_paid_once() {
     assert!(!fixture.control.get_info().await.unwrap().lacks_fee_policy);
     assert_required_fee(&fixture, FEE_MSAT).await;
     assert_eq!(pay_invoice(&fixture, &paid).await, HtlcChange::Failed);
+    assert_eq!(pay_invoice(&fixture, &cancelled).await, HtlcChange::Failed);
     assert_eq!(pay_invoice(&fixture, &unpaid).await, HtlcChange::Fulfilled);
     restart_without_disk(&mut fixture).await;
     assert_eq!(pay_invoice(&fixture, &unpaid).await, HtlcChange::Failed);

@@ -221,6 +221,43 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "needs LNQUORUM_BOLT11_PATH: the file 11-payment-encoding.md of the BOLTs' repository"]
+    fn examples_of_bolt_11_decode_and_its_invalid_ones_do_not() {
+        let text = std::fs::read_to_string(std::env::var("LNQUORUM_BOLT11_PATH").unwrap()).unwrap();
+        let (_, examples) = text.split_once("\n# Examples\n").unwrap();
+        let (valid, invalid) = examples.split_once("\n# Examples of Invalid").unwrap();
+        let (mut wrong_titles, mut count) = (Vec::new(), 0);
+        for (section, is_valid) in [(valid, true), (invalid, false)] {
+            for example in section.split("\n> #").skip(1) {
+                let (title, rest) = example.split_once("\n> ").unwrap();
+                let invoice_text = rest.lines().next().unwrap();
+                let network = if invoice_text.starts_with("lntb") {
+                    Network::Testnet
+                } else {
+                    Network::Bitcoin
+                };
+                let result = DecodedInvoice::parse(invoice_text, network);
+                // The breakdown of an example, or its title, has the hash and the description.
+                let has_fields = |invoice: &DecodedInvoice| {
+                    valid.contains(&hex::encode(invoice.payment_hash))
+                        && match &invoice.description {
+                            InvoiceDescription::Text(text) => valid.contains(text.as_str()),
+                            InvoiceDescription::Hash(_) => true,
+                        }
+                };
+                if result.is_ok() != is_valid || !result.iter().all(has_fields) {
+                    wrong_titles.push((title, result.err()));
+                }
+                count += 1;
+            }
+        }
+        assert!(
+            count >= 26 && wrong_titles.is_empty(),
+            "{count} examples: {wrong_titles:#?}"
+        );
+    }
+
+    #[test]
     fn network_expiry_and_amount_are_checked() {
         let text = build_invoice(Network::Testnet4);
         let error = DecodedInvoice::parse(&text, Network::Bitcoin).unwrap_err();

@@ -48,6 +48,7 @@ mod steps;
 mod vote_collector;
 mod watchtowers;
 
+pub use charges::SpendingAllowance;
 pub use client::Client;
 pub use closing::ballot_tally::VersionCandidates;
 pub use closing::force_close::SignedClose;

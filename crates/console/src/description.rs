@@ -1,10 +1,11 @@
 //! The text that a console shows before it signs. It is derived from the signed bytes alone.
 
 use bitcoin::{Address, Script};
+use lnquorum_channel::invoice::{DecodedInvoice, InvoiceDescription};
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Cluster, Settings, Withdrawal, WithdrawalPart};
-use lnquorum_setup::{ApprovalError, Fingerprint, Name, ProposalFile};
+use lnquorum_protocol::{Act, Cluster, Payment, Settings, Withdrawal, WithdrawalPart};
+use lnquorum_setup::{ApprovalError, Fingerprint, Name, ProposalFile, decode_invoice};
 
 /// Returns every field of the verified proposal in `file`, one a line. `fingerprint` is that of
 /// the roster of `cluster`.
@@ -16,12 +17,7 @@ pub fn describe_proposal(
 ) -> Result<String, ApprovalError> {
     let proposal = &file.approval.proposal;
     let base = Settings::from_amendments(cluster, &file.amendments)?;
-    let (title, mut fields) = describe_act(cluster, &base, &proposal.act);
-    let expires_at_s = proposal.expires_at_s;
-    let expiry = match expires_at_s > now_s {
-        true => format!("in {}", format_duration(expires_at_s - now_s)),
-        false => format!("EXPIRED {} ago", format_duration(now_s - expires_at_s)),
-    };
+    let (title, mut fields) = describe_act(cluster, &base, &proposal.act, now_s)?;
     let approvers = file.list_approvers();
     let (required_count, names) = (cluster.threshold().k(), format_devices(approvers));
     let approvals = match file.approval.has_current_signatures(cluster) {
@@ -29,7 +25,7 @@ pub fn describe_proposal(
         false => format!("0 of {required_count} (a rotation has invalidated those of {names})"),
     };
     fields.extend([
-        build_field("expires", format!("{expiry} (Unix time {expires_at_s})")),
+        build_field("expires", format_expiry(proposal.expires_at_s, now_s)),
         build_field("fingerprint", fingerprint.to_string()),
         build_field("proposal", hex::encode(cluster.hash_statement(proposal))),
         build_field("approvals", approvals),
@@ -70,17 +66,23 @@ fn build_field(name: impl ToString, value: impl ToString) -> Field {
     (name.to_string(), value.to_string())
 }
 
-fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str, Vec<Field>) {
-    match act {
+fn describe_act(
+    cluster: &Cluster,
+    base: &Settings,
+    act: &Act,
+    now_s: u64,
+) -> Result<(&'static str, Vec<Field>), ApprovalError> {
+    Ok(match act {
         Act::Amend(settings) => ("Amend the settings", list_changes(cluster, base, settings)),
-        Act::Pay(payment) => (
-            "Pay over Lightning",
-            vec![
-                build_field("payment hash", hex::encode(payment.payment_hash)),
-                build_field("amount", format_msat(payment.amount_msat)),
-                build_field("fee limit", format_msat(payment.fee_limit_msat)),
-            ],
-        ),
+        Act::Pay(payment) => ("Pay over Lightning", describe_payment(payment).into()),
+        Act::PayInvoice { payment, invoice } => {
+            let invoice = decode_invoice(cluster, invoice)
+                .map_err(|error| ApprovalError::Invalid(error.to_string()))?;
+            let fields = describe_invoice(&invoice, now_s)
+                .into_iter()
+                .chain(describe_payment(payment));
+            ("Pay a Lightning invoice", fields.collect())
+        }
         Act::Push { slot, amount_msat } => (
             "Give funds to the peer of a new channel",
             vec![
@@ -134,7 +136,30 @@ fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str,
                 fields,
             )
         }
-    }
+    })
+}
+
+fn describe_payment(payment: &Payment) -> [Field; 3] {
+    [
+        build_field("payment hash", hex::encode(payment.payment_hash)),
+        build_field("amount", format_msat(payment.amount_msat)),
+        build_field("fee limit", format_msat(payment.fee_limit_msat)),
+    ]
+}
+
+/// The payee's text is quoted and escaped, and precedes the other fields, so that it cannot pose as one.
+fn describe_invoice(invoice: &DecodedInvoice, now_s: u64) -> [Field; 3] {
+    [
+        match &invoice.description {
+            InvoiceDescription::Text(text) => build_field("description", format!("{text:?}")),
+            InvoiceDescription::Hash(hash) => build_field("description hash", hex::encode(hash)),
+        },
+        build_field("payee", hex::encode(invoice.payee_id)),
+        build_field(
+            "invoice expires",
+            format_expiry(invoice.expires_at_s, now_s),
+        ),
+    ]
 }
 
 fn describe_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> (&'static str, Vec<Field>) {
@@ -252,6 +277,14 @@ fn format_msat(amount_msat: u64) -> String {
         amount_msat / 1000,
         amount_msat % 1000
     )
+}
+
+fn format_expiry(expires_at_s: u64, now_s: u64) -> String {
+    let expiry = match expires_at_s > now_s {
+        true => format!("in {}", format_duration(expires_at_s - now_s)),
+        false => format!("EXPIRED {} ago", format_duration(now_s - expires_at_s)),
+    };
+    format!("{expiry} (Unix time {expires_at_s})")
 }
 
 fn format_duration(duration_s: u64) -> String {

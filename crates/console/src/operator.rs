@@ -276,7 +276,11 @@ impl Operator {
                 let devices = file.get_required_devices(&self.cluster);
                 (devices.iter().collect(), devices.len())
             }
-            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) | Act::ObsoleteWithdrawal(_) => {
+            Act::Pay(_)
+            | Act::PayInvoice { .. }
+            | Act::Push { .. }
+            | Act::Withdraw(_)
+            | Act::ObsoleteWithdrawal(_) => {
                 return Err(AdminError::Refused(
                     "this approval is not submitted to the voters; pass the file to the command that pays, opens the channel or withdraws".into(),
                 ));

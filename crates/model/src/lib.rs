@@ -2,7 +2,7 @@
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
 //! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
 //! [`forwards`] has two channels and the ledger, [`receipts`] a received payment, and [`rotation`] two rosters.
-//! [`budgets`] has the fee outputs. [`data_log`] and [`standby_history`] have the data of two hosts.
+//! [`budgets`] has the fee outputs, and [`rebalancing`] the daily limit. [`data_log`] and [`standby_history`] have the data of two hosts.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
 //! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
@@ -14,6 +14,7 @@ pub mod budgets;
 pub mod data_log;
 pub mod decisions;
 pub mod forwards;
+pub mod rebalancing;
 pub mod receipts;
 pub mod rotation;
 pub mod rotation_votes;

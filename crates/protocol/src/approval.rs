@@ -52,6 +52,23 @@ pub enum Act {
     Recover(RecoveryPlan),
     /// Allows the listed transactions, which pay from the wallet or the fee reserve.
     Withdraw(Withdrawal),
+    /// Like [`Self::Pay`], for a BOLT 11 invoice. Each console checks that `payment` matches it.
+    PayInvoice {
+        /// What the voters enforce.
+        payment: Payment,
+        /// The invoice, in lower case.
+        invoice: String,
+    },
+}
+
+impl Act {
+    /// Returns the payment that the act allows.
+    pub fn get_payment(&self) -> Option<Payment> {
+        match self {
+            Self::Pay(payment) | Self::PayInvoice { payment, .. } => Some(*payment),
+            _ => None,
+        }
+    }
 }
 
 /// An approved payment.

@@ -47,5 +47,5 @@ pub use key_names::KeyNames;
 pub use manifest_file::ManifestFile;
 pub use participant::{InitOptions, Name, Participant, initialize_participant};
 pub use passphrase::{PASSPHRASE_FILE_VARIABLE, Passphrase};
-pub use proposal_file::{ApprovalError, MAX_PROPOSAL_LIFETIME_S, ProposalFile};
+pub use proposal_file::{ApprovalError, MAX_PROPOSAL_LIFETIME_S, ProposalFile, decode_invoice};
 pub use roster::{Fingerprint, RosterFile, RosterOptions};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bitcoin::{Address, Amount, Network, Script};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::invoice::{DecodedInvoice, InvoiceError};
 use lnquorum_crypto::{DeviceSet, Digest};
 use lnquorum_protocol::spend::{Account, MAX_SPEND_INPUT_COUNT};
 use lnquorum_protocol::{
@@ -241,6 +242,12 @@ impl Record for ProposalFile {
     const KIND: &str = "proposal";
 }
 
+/// Parses a BOLT 11 invoice, which must be for the network of `cluster`.
+pub fn decode_invoice(cluster: &Cluster, text: &str) -> Result<DecodedInvoice, InvoiceError> {
+    let network = cluster.manifest().roster.get_network();
+    DecodedInvoice::parse(text, network.unwrap_or(Network::Regtest))
+}
+
 fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), String> {
     let max_amount_sat = Amount::MAX_MONEY.to_sat();
     match act {
@@ -253,6 +260,15 @@ fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), Str
                 0,
                 max_amount_sat * 1000,
             )
+        }
+        Act::PayInvoice { payment, invoice } => {
+            let decoded = decode_invoice(cluster, invoice).map_err(|error| error.to_string())?;
+            if decoded.text != *invoice || decoded.payment_hash != payment.payment_hash {
+                return Err("payment_hash is not that of the invoice".into());
+            }
+            (decoded.select_amount_msat(Some(payment.amount_msat)))
+                .map_err(|error| error.to_string())?;
+            validate_act(cluster, base, &Act::Pay(*payment))
         }
         Act::Push {
             slot: PAYMENT_SLOT, ..

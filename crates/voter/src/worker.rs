@@ -22,6 +22,7 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
             | Request::GetPaymentPoints { .. }
             | Request::CheckSecrets(_)
             | Request::GetOverview
+            | Request::ExchangeCredits(_)
             | Request::GetReserveOutputs
             | Request::GetFreeFeeOutputs
             | Request::GetReport(_)

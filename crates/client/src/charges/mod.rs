@@ -1,5 +1,6 @@
 //! The charges against the daily limits, which signatures need in the certified allowance table.
 
+mod credits;
 mod plan;
 mod upkeep;
 mod write_off_preview;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::credits::SpendingAllowance;
 use self::plan::Plan;
 use crate::Client;
 use crate::error::{ClientError, Result};

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_client::Origin;
 use lnquorum_protocol::{
-    Act, Channel, Evidence, LiveHtlc, Missing, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
-    Source, Ticket,
+    Channel, Evidence, LiveHtlc, Missing, Operation, PAYMENT_SLOT, Refusal, Rule, Slot, Source,
+    Ticket,
 };
 
 use super::Service;
@@ -135,8 +135,8 @@ impl Service {
         let operation = match require_field("kind", request.kind)? {
             Kind::Approval(file) => {
                 let approval = parse_approval("approval", &file)?;
-                match approval.proposal.act {
-                    Act::Pay(approved) if approved.payment_hash == payment_hash => {
+                match approval.proposal.act.get_payment() {
+                    Some(approved) if approved.payment_hash == payment_hash => {
                         payment = Some((approved, approval.proposal.expires_at_s));
                     }
                     _ => {

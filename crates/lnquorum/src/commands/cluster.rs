@@ -7,7 +7,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml};
+use lnquorum_channel::wire::NodeKey;
+use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, read_toml};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, stop_cluster_owner};
 
 const READY_LINE: &str = "The cluster is running.";
@@ -24,6 +25,12 @@ enum Action {
     Up(UpArgs),
     /// Like `up`, but in the foreground, until Ctrl-C or `down`.
     Run(UpArgs),
+    /// Print the node's ID@HOST:PORT, for another node's `peer connect`.
+    Address {
+        /// The cluster's directory.
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Stop every process of the cluster.
     Down {
         /// The cluster's directory.
@@ -64,6 +71,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Up(args) => start_in_background(&args),
         Action::Run(args) => super::block_on(run_in_foreground(args)),
+        Action::Address { dir } => {
+            let directory = CoordinatorDirectory::load(&dir.join("node"))?;
+            let config =
+                (directory.config.node.as_ref()).context("config.toml has no table [node]")?;
+            let node_id = NodeKey::derive(&directory.identity).get_node_id();
+            println!("{}@{}", node_id.0, config.peer_listen);
+            Ok(())
+        }
         Action::Down { dir } => {
             match stop_cluster_owner(&dir)? {
                 true => println!("The cluster in {} has stopped.", dir.display()),

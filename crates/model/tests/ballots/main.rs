@@ -8,6 +8,7 @@ mod exhaustive;
 mod forwards;
 mod instances;
 mod large;
+mod rebalancing;
 mod receipts;
 mod rotation;
 mod rotation_votes;

@@ -11,8 +11,8 @@ use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
 use super::{Draft, LinkCheck, get_channel, refuse_order};
 use crate::{
-    Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, MAX_PAYMENT_COUNT, PAYMENT_SLOT,
-    Payment, PaymentEntry, PaymentRecord, PaymentTable, Refusal, Route, Rule, Ticket, Violation,
+    Approval, Channel, Evidence, HtlcRouting, LiveHtlc, MAX_PAYMENT_COUNT, PAYMENT_SLOT, Payment,
+    PaymentEntry, PaymentRecord, PaymentTable, Refusal, Route, Rule, Ticket, Violation,
 };
 
 const MAX_PART_COUNT: usize = 64;
@@ -114,7 +114,7 @@ impl Draft<'_> {
 
     fn verify_payment(&mut self, approval: &Approval) -> Result<Payment, Refusal> {
         Rule::PaymentApproval.require_equal("slot", self.state.slot, PAYMENT_SLOT)?;
-        let Act::Pay(payment) = *self.verify_approval(approval)? else {
+        let Some(payment) = self.verify_approval(approval)?.get_payment() else {
             return Err(Rule::PaymentApproval
                 .build_violation("the approval of a payment", "another act")
                 .into());

@@ -144,7 +144,9 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
             println!("Approved. Next: lnquorum wallet withdraw --approval FILE")
         }
         (0, Act::Recover(_)) => println!("Approved. Next: lnquorum recover sweep --plan FILE"),
-        (0, Act::Pay(_) | Act::Push { .. }) => println!("Approved. Give the file to the node."),
+        (0, Act::Pay(_) | Act::PayInvoice { .. } | Act::Push { .. }) => {
+            println!("Approved. Give the file to the node.")
+        }
         (0, _) => println!("Approved. Next: `approval submit FILE`, on any host."),
         _ => println!("Approved. Consoles still to approve: {missing_count}."),
     }

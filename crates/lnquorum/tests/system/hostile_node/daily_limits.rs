@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use lnquorum_channel::Side;
+use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::spend::{Purpose, WalletInput, build_funding_transaction};
 use lnquorum_protocol::{
     Act, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route, Slot, Update,
-    VoterIndex,
+    VoterIndex, build_return_preimage,
 };
-use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add, build_preimage};
+use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add};
 
 use super::AttackResult;
 use super::testbed::*;
@@ -39,6 +39,31 @@ fn assert_refused(result: AttackResult, expected_text: &str) {
 fn offer_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
     let funding = (id, Backing::DailyLimit);
     testbed.send_update(1, build_add(id, AMOUNT_MSAT, OUTGOING_EXPIRY, funding))
+}
+
+/// Pays HTLC `id` of slot 1 without an approval, and returns the preimage, with which it can return.
+fn pay_circular_part(testbed: &mut Testbed, id: u64) -> [u8; 32] {
+    let (htlc_id, preimage) = (id, build_return_preimage(1, id, &[0; 16]));
+    let add = Update::Add {
+        amount_msat: AMOUNT_MSAT,
+        payment_hash: compute_payment_hash(&preimage),
+        cltv_expiry: OUTGOING_EXPIRY,
+        funding: (id, Backing::DailyLimit),
+    };
+    testbed.send_update(1, add).unwrap();
+    (testbed.receive_update(1, Update::Fulfill { htlc_id, preimage })).unwrap();
+    preimage
+}
+
+fn receive_return(testbed: &mut Testbed, slot: Slot, htlc_id: u64, preimage: [u8; 32]) {
+    let add = Update::Add {
+        amount_msat: AMOUNT_MSAT,
+        payment_hash: compute_payment_hash(&preimage),
+        cltv_expiry: INCOMING_EXPIRY,
+        funding: (),
+    };
+    testbed.receive_update(slot, add).unwrap();
+    (testbed.send_update(slot, Update::Fulfill { htlc_id, preimage })).unwrap();
 }
 
 /// Receives payment `id` as HTLC `id` of slot 1, and forwards it to slot 2.
@@ -124,15 +149,9 @@ fn failed_and_returned_payments_are_credited_once_on_every_device() {
         .receive_update(1, Update::Fail { htlc_id: 0 })
         .unwrap();
     prefer_signer(testbed, HONEST_DEVICES[1]);
-    offer_payment(testbed, 1).unwrap();
-    testbed.receive_update(1, build_fulfill(1)).unwrap();
+    let preimage = pay_circular_part(testbed, 1);
     for htlc_id in 0..2 {
-        let (add, preimage) = (
-            build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY, ()),
-            build_preimage(1),
-        );
-        testbed.receive_update(1, add).unwrap();
-        (testbed.send_update(1, Update::Fulfill { htlc_id, preimage })).unwrap();
+        receive_return(testbed, 1, htlc_id, preimage);
     }
     prefer_signer(testbed, HONEST_DEVICES[2]);
     offer_payment(testbed, 2).unwrap();
@@ -178,11 +197,8 @@ fn returned_payment_is_not_credited_if_a_revoked_commitment_would_burn_it() {
     for feerate_per_kw in [5_000_000, 253] {
         (testbed.receive_update(2, Update::Fee { feerate_per_kw })).unwrap();
     }
-    offer_payment(testbed, 0).unwrap();
-    testbed.receive_update(1, build_fulfill(0)).unwrap();
-    let add = build_add(0, AMOUNT_MSAT, INCOMING_EXPIRY, ());
-    testbed.receive_update(2, add).unwrap();
-    testbed.send_update(2, build_fulfill(0)).unwrap();
+    let preimage = pay_circular_part(testbed, 0);
+    receive_return(testbed, 2, 0, preimage);
     assert_refused(offer_payment(testbed, 1), "at most 1000000, got 2000000");
 }
 

@@ -55,6 +55,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Creating, counting and collecting fee outputs](fee-output-maintenance.md)
 - [Splitting the pool](pool-splits.md)
 - [One tracker for unconfirmed transactions](transaction-tracker.md)
+- [Withdrawals after a failover or a reorganization](withdrawal-copies.md)
 - [Paying claims from budgets](budget-claims.md)
 - [Who pays on-chain fees](who-pays-fees.md)
 - [Pinning and missing fee estimates](mempool-pinning.md)

@@ -170,6 +170,7 @@ fn send_queries(node: &mut Coordinator) {
         Request::GetFreeFeeOutputs,
         Request::Heartbeat { has_quorum: true },
         Request::GetLiveness,
+        Request::GetWithdrawals,
         Request::SetActivation(true),
         Request::History(HistoryRequest::ReadRange { slot, range }),
         Request::History(HistoryRequest::ReadHtlcs { slot, end: 2 }),

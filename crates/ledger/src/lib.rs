@@ -28,6 +28,7 @@ mod server_pool;
 mod service;
 mod snapshot;
 mod spend_search;
+mod stale_blocks;
 mod state;
 mod synchronizer;
 mod wallet_scan;
@@ -43,4 +44,5 @@ pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView,
 pub use methods::{ChainTip, MempoolEntry, MempoolFees, UnspentOutput};
 pub use progress::SyncProgress;
 pub use rpc::{RpcClient, RpcError, RpcTransport, error_code};
+pub use stale_blocks::Removal;
 pub use state::SearchStage;

@@ -128,7 +128,7 @@ impl Wallet {
         let max_fee_sat = limits
             .max_funding_fee_sat
             .saturating_mul(output_count as u64);
-        self.load_withdrawals().await;
+        self.load_withdrawals().await?;
         let mut lease = self.coins.lease_inputs([]);
         lease.excluded_outpoints = self.list_withdrawal_inputs(None).into_keys().collect();
         let fee_sat = self

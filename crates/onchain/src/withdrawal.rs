@@ -1,9 +1,9 @@
 //! Signing and broadcasting the transactions of an approved withdrawal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_ledger::{FeeEstimate, RpcError, error_code};
+use lnquorum_ledger::{FeeEstimate, LedgerView, Removal, RpcError, error_code};
 use lnquorum_protocol::spend::{Account, ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
 
@@ -25,12 +25,12 @@ pub enum WithdrawalError {
     WrongAct,
     /// One of its transactions can never confirm, and the outcome of each is at `confirmation_depth`.
     #[error(
-        "another transaction spends input {outpoint} of the withdrawal, which has paid {paid_sat} sat; {}",
+        "{input}, which has paid {paid_sat} sat; {}",
         format_conflict_remedy(*transferred_sat)
     )]
     Conflict {
         /// The input.
-        outpoint: OutPoint,
+        input: LostInput,
         /// What its confirmed transactions have paid to the destination.
         paid_sat: u64,
         /// The unpaid amount that its confirmed transfers have moved from the fee reserve to the wallet.
@@ -38,9 +38,9 @@ pub enum WithdrawalError {
     },
     /// One of its transactions has a conflict, but the outcome of it or of another is not final.
     #[error(
-        "another transaction spends input {0} of the withdrawal; whatever any run has broadcast can still confirm, and a repetition prints what was paid once that is final"
+        "{0}; whatever any run has broadcast can still confirm, and a repetition prints what was paid once that is final"
     )]
-    PendingConflict(OutPoint),
+    PendingConflict(LostInput),
     /// The ledger lacks a transaction that the devices no longer sign. An earlier call may have broadcast it.
     #[error(
         "the approval has expired and the ledger lacks a transaction of it, but one that was broadcast earlier can still confirm; use `approval propose renewal FILE`, which pays nothing twice; {FINALITY_CONDITION}"
@@ -89,10 +89,17 @@ pub enum WithdrawalError {
     },
 }
 
-fn build_write_error(error: std::io::Error) -> OnChainError {
-    OnChainError::Unavailable(format!(
-        "cannot store the withdrawal in the data directory: {error}"
-    ))
+/// An input of a withdrawal that its transaction cannot spend.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum LostInput {
+    /// It has another spend.
+    #[error("another transaction spends input {0} of the withdrawal")]
+    Spent(OutPoint),
+    /// A reorganization has removed its transaction, with which a block now conflicts.
+    #[error(
+        "after a reorganization, another transaction replaces the one that created input {0} of the withdrawal"
+    )]
+    Replaced(OutPoint),
 }
 
 fn format_conflict_remedy(transferred_sat: u64) -> String {
@@ -152,9 +159,9 @@ enum PartStatus {
         paid_sat: u64,
         depth: u32,
     },
-    /// Another transaction spends the input `outpoint`; `depth` is 0 in the mempool.
+    /// `depth` is that of the other transaction, and 0 in the mempool.
     Conflict {
-        outpoint: OutPoint,
+        input: LostInput,
         depth: u32,
     },
 }
@@ -200,7 +207,7 @@ impl Wallet {
         {
             check_conflicts(&statuses, transferred_sat, confirmation_depth)?;
         }
-        let mut has_effect = false;
+        let (mut has_effect, found_statuses) = (false, statuses.clone());
         let result = if now_s < approval.proposal.expires_at_s {
             (self.advance_parts(
                 &approval,
@@ -215,6 +222,14 @@ impl Wallet {
         } else {
             Ok(())
         };
+        // An earlier call may have ended between its broadcast and its writes.
+        let unchanged = (withdrawal
+            .parts
+            .iter()
+            .zip(statuses.iter().zip(found_statuses)))
+        .filter(|(_, (status, found))| *status == found)
+        .map(|(part, (_, found))| (part.account, found));
+        let result = result.and(self.store_mempool_parts(unchanged.collect()).await);
         check_conflicts(&statuses, transferred_sat, confirmation_depth)?;
         let txids = Vec::from_iter(statuses.iter().filter_map(|status| match status {
             PartStatus::InMempool(txid) | PartStatus::Confirmed { txid, .. } => Some(*txid),
@@ -254,7 +269,7 @@ impl Wallet {
     ) -> Result<(), WithdrawalError> {
         let rpc = self.follower.get_rpc();
         let estimate = rpc.get_fee_estimate(TARGET_BLOCKS).await?;
-        self.load_withdrawals().await;
+        self.load_withdrawals().await?;
         let mut signed = Vec::new();
         for (part_index, (part, status)) in (0..).zip(withdrawal.parts.iter().zip(statuses)) {
             let replaced = match *status {
@@ -289,13 +304,6 @@ impl Wallet {
             if replaced.is_none() {
                 self.check_unreserved(withdrawal, part)?;
             }
-            // An earlier call may have ended between its broadcast and its write.
-            if let (Some(txid), None) = (replaced, &result)
-                && let Some(transaction) = find_transaction(rpc, txid).await
-            {
-                (self.store_withdrawal(part.account, &transaction).await)
-                    .map_err(build_write_error)?;
-            }
             signed.extend(result.map(|result| (part, status, replaced, result)));
         }
         for (part, status, replaced, (transaction, mut lease)) in signed {
@@ -316,7 +324,26 @@ impl Wallet {
                 1 => lease.record_spend(),
                 _ => lease.record_broadcast(&transaction),
             }
-            (self.store_withdrawal(part.account, &transaction).await).map_err(build_write_error)?;
+            self.store_withdrawal(part.account, &transaction).await?;
+        }
+        Ok(())
+    }
+
+    async fn store_mempool_parts(
+        &self,
+        parts: Vec<(Account, PartStatus)>,
+    ) -> Result<(), WithdrawalError> {
+        for (account, status) in parts {
+            if let PartStatus::InMempool(txid)
+            | PartStatus::Transferred {
+                txid,
+                is_confirmed: false,
+                ..
+            } = status
+                && let Some(transaction) = find_transaction(self.follower.get_rpc(), txid).await
+            {
+                self.store_withdrawal(account, &transaction).await?;
+            }
         }
         Ok(())
     }
@@ -445,6 +472,24 @@ impl Wallet {
         })
     }
 
+    /// Returns the transactions of `inputs` that a reorganization has removed, and broadcasts those again
+    /// that can still confirm. After a failure, such an input counts as unspent.
+    async fn restore_removed_parents(&self, inputs: &[OutPoint]) -> BTreeMap<Txid, Removal> {
+        let unknown = inputs.iter().filter(|outpoint| {
+            !self.follower.get_unspent_output(outpoint).is_found()
+                && !self.follower.get_account_spend_depth(outpoint).is_found()
+        });
+        let txids = BTreeSet::from_iter(unknown.map(|outpoint| outpoint.txid));
+        if txids.is_empty() {
+            return BTreeMap::new();
+        }
+        let removals = self.follower.get_rpc().restore_removed_transactions(&txids);
+        removals.await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot search the stale blocks for a withdrawal's inputs");
+            BTreeMap::new()
+        })
+    }
+
     /// Also passes the parts that the mempool has to the tracker, which may be of a new process.
     async fn read_part_statuses(
         &self,
@@ -456,7 +501,11 @@ impl Wallet {
                 .iter()
                 .map(|part| Vec::from_iter(part.inputs.iter().map(|input| input.outpoint))),
         );
-        let snapshot = ChainSnapshot::search_spends(self.follower.get_rpc(), &input_lists).await?;
+        let removals = self.restore_removed_parents(&input_lists.concat()).await;
+        let is_orphaned = |outpoint: &OutPoint| removals.contains_key(&outpoint.txid);
+        let snapshot =
+            ChainSnapshot::search_spends(self.follower.get_rpc(), &input_lists, is_orphaned)
+                .await?;
         let mut statuses = Vec::new();
         for (part, outpoints) in withdrawal.parts.iter().zip(&input_lists) {
             let find_status = |txid, depth| {
@@ -479,13 +528,24 @@ impl Wallet {
                 let spend = self.build_withdrawal_spend(part.account, transaction);
                 self.tracker.adopt_spend(spend).await;
             }
+            let replacement = (outpoints.iter())
+                .filter_map(|outpoint| match removals.get(&outpoint.txid)? {
+                    Removal::Replaced(depth) => Some((*depth, *outpoint)),
+                    Removal::Unconfirmed => None,
+                })
+                .max();
             statuses.extend(match status {
                 SpendStatus::Unknown(error) => return Err(error),
+                _ if let Some((depth, outpoint)) = replacement => {
+                    let input = LostInput::Replaced(outpoint);
+                    Some(PartStatus::Conflict { input, depth })
+                }
                 SpendStatus::Absent | SpendStatus::NotInMempool => Some(PartStatus::Unspent),
                 SpendStatus::Accepted { txid, depth } => find_status(txid, depth),
                 SpendStatus::Conflict { outpoint, depth }
                 | SpendStatus::InputSpent { outpoint, depth } => {
-                    Some(PartStatus::Conflict { outpoint, depth })
+                    let input = LostInput::Spent(outpoint);
+                    Some(PartStatus::Conflict { input, depth })
                 }
             });
         }
@@ -524,8 +584,8 @@ fn check_conflicts(
                 total_sat = paid_sat.saturating_add(total_sat);
                 depth
             }
-            PartStatus::Conflict { outpoint, depth } => {
-                conflict = Some(outpoint);
+            PartStatus::Conflict { input, depth } => {
+                conflict = Some(input);
                 depth
             }
         };
@@ -533,9 +593,9 @@ fn check_conflicts(
     }
     match conflict {
         None => Ok(()),
-        Some(outpoint) if is_pending => Err(WithdrawalError::PendingConflict(outpoint)),
-        Some(outpoint) => Err(WithdrawalError::Conflict {
-            outpoint,
+        Some(input) if is_pending => Err(WithdrawalError::PendingConflict(input)),
+        Some(input) => Err(WithdrawalError::Conflict {
+            input,
             paid_sat: total_sat,
             transferred_sat,
         }),

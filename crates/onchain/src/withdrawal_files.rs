@@ -7,8 +7,8 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use bitcoin::Transaction;
 use bitcoin::consensus::{deserialize, serialize};
+use lnquorum_protocol::SignedWithdrawal;
 use lnquorum_protocol::spend::Account;
 use lnquorum_storage::{read_snapshot, write_snapshot};
 use tokio::task::spawn_blocking;
@@ -27,14 +27,10 @@ impl WithdrawalFiles {
         Self { directory }
     }
 
-    /// Stores `transaction`, which spends `account`, in place of any other with the same first input.
-    pub async fn store_transaction(
-        &self,
-        account: Account,
-        transaction: &Transaction,
-    ) -> io::Result<()> {
-        let (directory, path) = (self.directory.clone(), self.build_path(transaction));
-        let value = (account, serialize(transaction));
+    /// Stores `withdrawal` in place of any other with the same first input.
+    pub async fn store_transaction(&self, withdrawal: &SignedWithdrawal) -> io::Result<()> {
+        let (directory, path) = (self.directory.clone(), self.build_path(withdrawal));
+        let value = (withdrawal.account, serialize(&withdrawal.transaction));
         spawn_blocking(move || {
             (DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
             write_snapshot(&path, FORMAT_VERSION, &value).map_err(io::Error::other)
@@ -42,8 +38,8 @@ impl WithdrawalFiles {
         .await?
     }
 
-    /// Returns each stored transaction with its account. An unreadable file is logged and skipped.
-    pub async fn list_transactions(&self) -> io::Result<Vec<(Account, Transaction)>> {
+    /// Returns each stored transaction. An unreadable file is logged and skipped.
+    pub async fn list_transactions(&self) -> io::Result<Vec<SignedWithdrawal>> {
         let directory = self.directory.clone();
         spawn_blocking(move || {
             let mut transactions = Vec::new();
@@ -64,24 +60,30 @@ impl WithdrawalFiles {
         .await?
     }
 
-    pub async fn remove_transaction(&self, transaction: &Transaction) -> io::Result<()> {
-        let path = self.build_path(transaction);
+    pub async fn remove_transaction(&self, withdrawal: &SignedWithdrawal) -> io::Result<()> {
+        let path = self.build_path(withdrawal);
         match spawn_blocking(|| std::fs::remove_file(path)).await? {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
     }
 
-    fn build_path(&self, transaction: &Transaction) -> PathBuf {
-        let outpoint = transaction.input[0].previous_output;
+    fn build_path(&self, withdrawal: &SignedWithdrawal) -> PathBuf {
+        let outpoint = withdrawal.get_first_input();
         (self.directory).join(format!("{}-{}.{EXTENSION}", outpoint.txid, outpoint.vout))
     }
 }
 
-fn read_transaction(path: &Path) -> io::Result<Option<(Account, Transaction)>> {
+fn read_transaction(path: &Path) -> io::Result<Option<SignedWithdrawal>> {
     let stored: Option<(Account, Vec<u8>)> =
         read_snapshot(path, FORMAT_VERSION).map_err(io::Error::other)?;
     stored
-        .map(|(account, bytes)| Ok((account, deserialize(&bytes).map_err(io::Error::other)?)))
+        .map(|(account, bytes)| {
+            let transaction = deserialize(&bytes).map_err(io::Error::other)?;
+            Ok(SignedWithdrawal {
+                account,
+                transaction,
+            })
+        })
         .transpose()
 }

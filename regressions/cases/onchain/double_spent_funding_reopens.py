@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from checks import CheckError
-from onchain_harness import restart_without_withdrawals, run_check, start_funding, wait_until
+from onchain_harness import run_check, sign_unrecorded_withdrawal, start_funding, wait_until
 
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
@@ -17,10 +17,9 @@ def check_abandonment(cluster, is_control):
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
-    txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
-    withdrawal = cluster.call_ledger("getrawtransaction", txid)
-    cluster.call_ledger("simevict", txid)
-    restart_without_withdrawals(cluster)
+    cluster.kill_participant("node")
+    withdrawal = sign_unrecorded_withdrawal(cluster, approval)
+    cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 2_000_000)
     cluster.mine_and_wait(1)
     # The funding spends both outputs, and the withdrawal only the first.

@@ -6,7 +6,7 @@
 from contextlib import suppress
 
 from checks import CheckError
-from onchain_harness import mine_until_confirmed, restart_without_withdrawals, run_check, start_funding, wait_until
+from onchain_harness import mine_until_confirmed, run_check, sign_unrecorded_withdrawal, start_funding, wait_until
 
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
@@ -16,10 +16,9 @@ def check_abandonment(cluster, is_control):
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
     approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
-    txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
-    withdrawal = cluster.call_ledger("getrawtransaction", txid)
-    cluster.call_ledger("simevict", txid)
-    restart_without_withdrawals(cluster)
+    cluster.kill_participant("node")
+    withdrawal = sign_unrecorded_withdrawal(cluster, approval)
+    cluster.start_node()
     cluster.mine_and_wait(1)
     channel = start_funding(cluster, 1_000_000)
     if is_control:

@@ -1,12 +1,11 @@
 """`wallet withdraw` takes an unconfirmed conflict for final, and its advice pays the recipient twice.
 
-The local mempool evicts a withdrawal that a miner still has, and a withdrawal to another address selects the free
+The local mempool rejects a withdrawal that a miner has, and a withdrawal to another address selects the free
 input. With --control that second withdrawal has confirmed before the first is repeated.
 """
 
-import shutil
-
 from deployment import DESTINATION, run_check
+from onchain_harness import sign_unrecorded_withdrawal
 
 OTHER_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 AMOUNT_SAT = 700_000
@@ -19,12 +18,8 @@ def check_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(1_100_000, 1_000_000))
     act = f"withdrawal --address {DESTINATION} --amount-sat {AMOUNT_SAT}"
     path = cluster.approve_act(act)
-    txid = run_withdrawal(path).stdout.strip()
-    transaction = cluster.call_ledger("getrawtransaction", txid)
-    # A node that runs, or has its files, would keep the inputs for the evicted withdrawal.
     cluster.stop_processes(["node"])
-    shutil.rmtree(cluster.node_directory / "data" / "withdrawals")
-    cluster.call_ledger("simevict", txid)
+    transaction = sign_unrecorded_withdrawal(cluster, path)
     cluster.start_participants(["node"])
     assert cluster.wait_until_healthy()
     other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 500000")

@@ -20,7 +20,7 @@ impl Service {
         _: proto::ListOutputsRequest,
     ) -> CallResult<proto::ListOutputsResponse> {
         self.require_wallet_view().await?;
-        self.onchain.get_wallet().load_withdrawals().await;
+        self.onchain.get_wallet().load_withdrawals().await?;
         let outputs = self
             .follower
             .list_account_outputs(self.client.cluster(), &Account::ALL);

@@ -90,10 +90,12 @@ impl ChainSnapshot {
     }
 
     /// Finds the spends of the inputs of some transactions, however old. It reads the blocks back to
-    /// the oldest spend, except for a transaction of which the mempool spends an input.
+    /// the oldest spend, except for a transaction of which the mempool spends an input. No block has
+    /// an output that `is_orphaned` selects.
     pub async fn search_spends(
         rpc: &RpcClient,
         input_lists: &[Vec<OutPoint>],
+        is_orphaned: impl Fn(&OutPoint) -> bool,
     ) -> Result<Self, RpcError> {
         let (mut snapshot, mut searched_outpoints) = (Self::default(), Vec::new());
         for outpoints in input_lists {
@@ -106,7 +108,9 @@ impl ChainSnapshot {
                 None => searched_outpoints.extend(outpoints),
             }
         }
-        let mut spends = rpc.find_confirmed_spends(&searched_outpoints).await?;
+        let mut confirmed_outpoints = searched_outpoints.clone();
+        confirmed_outpoints.retain(|outpoint| !is_orphaned(outpoint));
+        let mut spends = rpc.find_confirmed_spends(&confirmed_outpoints).await?;
         for outpoint in searched_outpoints {
             match spends.remove(&outpoint) {
                 Some(ConfirmedSpend { transaction, depth }) => {

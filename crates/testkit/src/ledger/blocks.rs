@@ -107,6 +107,19 @@ impl Chain {
         self.stale_blocks.iter().rev()
     }
 
+    /// Lists the height and the hash of each stale block without a child, and its distance from the chain.
+    pub fn list_stale_tips(&self) -> impl Iterator<Item = (u32, BlockHash, usize)> {
+        let parents: HashMap<_, _> = (self.stale_blocks.iter())
+            .map(|(_, block)| (block.block_hash(), block.header.prev_blockhash))
+            .collect();
+        self.list_stale_blocks().filter_map(move |(height, block)| {
+            let hash = block.block_hash();
+            let ancestors = std::iter::successors(parents.get(&hash), |hash| parents.get(*hash));
+            (!parents.values().any(|parent| *parent == hash))
+                .then(|| (*height, hash, ancestors.count()))
+        })
+    }
+
     pub fn get_coin(&self, outpoint: &OutPoint) -> Option<&Coin> {
         self.coins.get(outpoint)
     }

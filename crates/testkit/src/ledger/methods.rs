@@ -78,19 +78,18 @@ pub(super) fn dispatch_call(
         "invalidateblock" => Err(CallError::new(error_code::NOT_FOUND, "Block not found")),
         "getblock" => {
             let state = ledger.state.read();
-            let height = state.chain.get_block_height(parse_param(params, 0)?);
-            if height.is_some() && height < state.get_prune_height() {
+            let found = state.chain.find_block(parse_param(params, 0)?);
+            if found.is_some_and(|(height, _)| Some(height) < state.get_prune_height()) {
                 return Err(CallError::new(
                     error_code::MISCELLANEOUS,
                     "Block not available (pruned data)",
                 ));
             }
-            let block =
-                height.and_then(|height| Some(state.chain.get_block(height)?.block.clone()));
+            let block = found.map(|(_, block)| block.clone());
             drop(state);
             let block =
                 block.ok_or_else(|| CallError::new(error_code::NOT_FOUND, "Block not found"))?;
-            Ok(Value::String(hex::encode(serialize(&*block))))
+            Ok(Value::String(hex::encode(serialize(&block))))
         }
         _ if method.starts_with("sim") => dispatch_test_call(ledger, method, params),
         _ => dispatch_query(ledger, method, params),
@@ -189,6 +188,15 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                     .ok_or_else(|| build_parameter_error("Block height out of range"))?
                     .hash
             )
+        }
+        "getchaintips" => {
+            let mut tips = vec![
+                json!({"height": tip_height, "hash": tip_hash, "branchlen": 0, "status": "active"}),
+            ];
+            tips.extend(chain.list_stale_tips().map(|(height, hash, branch_length)| {
+                json!({"height": height, "hash": hash, "branchlen": branch_length, "status": "invalid"})
+            }));
+            json!(tips)
         }
         "getblockheader" => {
             let hash: BlockHash = parse_param(params, 0)?;

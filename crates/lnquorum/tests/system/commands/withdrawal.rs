@@ -1,9 +1,12 @@
 //! Withdrawals from more outputs than one transaction takes.
 
-use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
+use std::sync::Arc;
+
+use bitcoin::{Address, Amount, FeeRate, ScriptBuf, Transaction, TxOut, Txid};
+use lnquorum_client::Client;
 use lnquorum_node::control::{AccountKind, EntryKind};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Cluster, Limits};
+use lnquorum_protocol::{Cluster, Limits, Request, Response, SignedWithdrawal, Withdrawal};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
@@ -174,6 +177,100 @@ async fn withdrawal_pays_nothing_if_another_transaction_has_spent_one_of_its_inp
     wallet.run_withdrawal("rest").await.assert_status(0, "");
     wallet.fixture.ledger.mine(3).await.unwrap();
     (wallet.run_withdrawal("all").await).assert_status(1, "has paid 0 sat");
+}
+
+/// Approves the withdrawal `orphan` of a deposit, which a reorganization then removes from the ledger with
+/// its parent. Returns that parent.
+async fn approve_orphaned_withdrawal(wallet: &Wallet) -> Transaction {
+    let (ledger, mut txids) = (&wallet.fixture.ledger, Vec::new());
+    for account in [Account::FeeChange, Account::Wallet] {
+        let output = TxOut {
+            value: Amount::from_sat(100_000),
+            script_pubkey: wallet.cluster.get_script(account).clone(),
+        };
+        txids.push(ledger.fund(&[output]).await.unwrap()[0].txid);
+    }
+    let parent = ledger.get_rpc().get_transaction(txids[0]).await.unwrap();
+    let height = ledger.mine_mempool().await.unwrap();
+    wallet.approve_withdrawal("orphan", "--amount-sat 50000");
+    ledger.invalidate_blocks_from(height).await.unwrap();
+    ledger.evict_transaction(txids[0]).await.unwrap();
+    ledger.mine(2).await.unwrap();
+    parent
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_restores_the_deposit_that_a_reorganization_has_removed() {
+    let wallet = Wallet::start().await;
+    approve_orphaned_withdrawal(&wallet).await;
+    wait_until("a paid withdrawal", async || {
+        assert_ne!(wallet.run_withdrawal("orphan").await.status, Some(1));
+        wallet.fixture.ledger.mine(1).await.unwrap();
+        (wallet.read_balances_sat().await[0] == 50_000).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_fails_once_the_replacement_of_its_deposit_is_final() {
+    let wallet = Wallet::start().await;
+    let mut replacement = approve_orphaned_withdrawal(&wallet).await;
+    replacement.output[0].value -= Amount::ONE_SAT;
+    let ledger = &wallet.fixture.ledger;
+    ledger.mine_transactions(&[replacement]).await.unwrap();
+    let cause = "replaces the one that created input";
+    wait_until("a reported conflict", async || {
+        let outcome = wallet.run_withdrawal("orphan").await;
+        outcome
+            .assert_status(PENDING_STATUS, "")
+            .stderr
+            .contains(cause)
+            .then_some(())
+    })
+    .await;
+    ledger.mine(2).await.unwrap();
+    (wallet.run_withdrawal("orphan").await)
+        .assert_status(1, cause)
+        .assert_status(1, "has paid 0 sat");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_copy_with_a_wrong_signature_reserves_no_input() {
+    let wallet = Wallet::start().await;
+    let output = TxOut {
+        value: Amount::from_sat(100_000),
+        script_pubkey: wallet.cluster.get_script(Account::Wallet).clone(),
+    };
+    let ledger = &wallet.fixture.ledger;
+    let outpoints = ledger.fund(std::slice::from_ref(&output)).await.unwrap();
+    ledger.mine_mempool().await.unwrap();
+    let transaction = Transaction {
+        version: bitcoin::transaction::Version::TWO,
+        lock_time: bitcoin::absolute::LockTime::from_consensus(Withdrawal::LOCK_TIMES.start),
+        input: vec![bitcoin::TxIn {
+            previous_output: outpoints[0],
+            witness: bitcoin::Witness::from_slice(&[[1; 64]]),
+            ..Default::default()
+        }],
+        output: vec![output],
+    };
+    let account = Account::Wallet;
+    let request = Request::RecordWithdrawal {
+        withdrawal: Arc::new(SignedWithdrawal {
+            account,
+            transaction,
+        }),
+        replaces_version: true,
+    };
+    let mut directory = CoordinatorDirectory::load(wallet.fixture.cluster.directory()).unwrap();
+    directory.config.listen = None;
+    let client = Client::connect(&directory).await.unwrap();
+    for voter in client.list_voters().iter() {
+        let response = client.repeat_request(voter, request.clone()).await;
+        assert_eq!(response, Ok(Response::Recorded));
+    }
+    wallet.approve_withdrawal("all", "--all");
+    wallet.run_withdrawal("all").await.assert_status(0, "");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -198,6 +198,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Receipts(..)
             | StoredRecord::FeeLock(_)
             | StoredRecord::WalletFee(..)
+            | StoredRecord::Withdrawal(..)
             | StoredRecord::CheckedStep(_)
             | StoredRecord::Checkpoint(..) => {}
             // The fields of these two are private.

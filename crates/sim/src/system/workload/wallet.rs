@@ -88,13 +88,6 @@ impl Workload {
         })
     }
 
-    /// Tells whether a reorganization has removed a transaction whose output `command` withdraws. Nothing
-    /// can spend that input, so the withdrawal stays pending.
-    fn has_orphaned_input(&self, command: &Command) -> bool {
-        matches!(&command.act, Some((Act::Withdraw(withdrawal), _))
-            if (withdrawal.parts.iter()).flat_map(|part| &part.inputs).any(|input| self.simulation.ledger.get_transaction(input.outpoint.txid).is_none()))
-    }
-
     /// Repeats each withdrawal after each block, as an operator must, until it confirms or fails.
     pub async fn finish_withdrawals(self: &Rc<Self>) -> Result<(), Violation> {
         let mut commands = self.requests.borrow().clone();
@@ -103,7 +96,6 @@ impl Workload {
             commands.retain(|command| {
                 matches!(&command.subject, Subject::Withdrawal(script)
                     if !self.get_model().is_withdrawal_final(&chain, script))
-                    && !self.has_orphaned_input(command)
             });
             if commands.is_empty() {
                 return Ok(());

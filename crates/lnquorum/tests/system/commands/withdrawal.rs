@@ -262,10 +262,11 @@ async fn voters_copy_with_a_wrong_signature_reserves_no_input() {
         }),
         replaces_version: true,
     };
-    let mut directory = CoordinatorDirectory::load(wallet.fixture.cluster.directory()).unwrap();
+    let path = wallet.fixture.cluster.directory().join("node");
+    let mut directory = CoordinatorDirectory::load(&path).unwrap();
     directory.config.listen = None;
     let client = Client::connect(&directory).await.unwrap();
-    for voter in client.list_voters().iter() {
+    for voter in (0..).take(wallet.cluster.voters().len()) {
         let response = client.repeat_request(voter, request.clone()).await;
         assert_eq!(response, Ok(Response::Recorded));
     }

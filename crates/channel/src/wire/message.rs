@@ -5,18 +5,18 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AcceptChannel, ChannelId, ChannelReady, ChannelReestablish, ClosingComplete, ClosingSig,
-    CommitmentSigned, ErrorMessage, FundingCreated, FundingSigned, Init, OpenChannel, Ping, Pong,
-    RevokeAndAck, Shutdown, UpdateAddHtlc, UpdateFailHtlc, UpdateFailMalformedHtlc, UpdateFee,
-    UpdateFulfillHtlc, Warning, WireError, encoding::Field,
+    AcceptChannel, ChannelId, ChannelReady, ChannelReestablish, ChannelUpdate, ClosingComplete,
+    ClosingSig, CommitmentSigned, ErrorMessage, FundingCreated, FundingSigned, Init, OpenChannel,
+    Ping, Pong, RevokeAndAck, Shutdown, UpdateAddHtlc, UpdateFailHtlc, UpdateFailMalformedHtlc,
+    UpdateFee, UpdateFulfillHtlc, Warning, WireError, encoding::Field,
 };
 
 /// The largest message, including its 2-byte type.
 pub const MAX_MESSAGE_SIZE: usize = 65535;
 
-/// The even types of BOLT 7: `channel_announcement`, `channel_update`,
+/// The ignored even types of BOLT 7: `channel_announcement`,
 /// `reply_short_channel_ids_end` and `reply_channel_range`. A peer may send gossip without asking.
-const EVEN_GOSSIP_TYPES: [u16; 4] = [256, 258, 262, 264];
+const EVEN_GOSSIP_TYPES: [u16; 3] = [256, 262, 264];
 
 /// Implements `Field` for a message from its wire layout: fixed fields in order, each optionally
 /// followed by `+ ZeroSignature`, then `required`, `optional` or `defaulted` TLV records in
@@ -140,6 +140,7 @@ define_messages! {
     134 "update_fee" => UpdateFee(UpdateFee),
     135 "update_fail_malformed_htlc" => UpdateFailMalformedHtlc(UpdateFailMalformedHtlc),
     136 "channel_reestablish" => ChannelReestablish(ChannelReestablish),
+    258 "channel_update" => ChannelUpdate(ChannelUpdate),
 }
 
 impl Message {
@@ -155,14 +156,23 @@ impl Message {
     /// Decodes one whole message from `bytes`.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, WireError> {
         check_size(bytes)?;
-        Self::read_body(u16::read(&mut bytes)?, &mut bytes)
+        let message_type = u16::read(&mut bytes)?;
+        match Self::read_body(message_type, &mut bytes) {
+            // A peer can relay the gossip of old nodes, which lacks `htlc_maximum_msat`.
+            Err(_) if message_type == ChannelUpdate::TYPE => Ok(Self::Unknown { message_type }),
+            result => result,
+        }
     }
 
     /// Returns the channel that the message is about: the temporary id up to `funding_created`,
     /// and [`ChannelId::ALL`] for an `error` or `warning` about the whole connection.
     pub fn get_channel_id(&self) -> Option<ChannelId> {
         match self {
-            Self::Init(_) | Self::Ping(_) | Self::Pong(_) | Self::Unknown { .. } => None,
+            Self::Init(_)
+            | Self::Ping(_)
+            | Self::Pong(_)
+            | Self::ChannelUpdate(_)
+            | Self::Unknown { .. } => None,
             Self::OpenChannel(OpenChannel {
                 temporary_channel_id,
                 ..

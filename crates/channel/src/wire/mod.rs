@@ -1,4 +1,4 @@
-//! BOLT 1 and BOLT 2 messages for simple taproot channels, in their wire encoding.
+//! BOLT 1 and BOLT 2 messages for simple taproot channels, in their wire encoding, and BOLT 4 onions.
 //!
 //! Decoding checks the encoding, the TLV rules and that points are on the curve. MuSig2 nonces and
 //! signatures stay bytes, and are validated by whoever parses them for use. Every message also
@@ -8,30 +8,39 @@
 mod message;
 
 mod channel_id;
+mod channel_update;
 mod close;
 mod codec;
 mod control;
 mod encoding;
 mod establish;
 mod features;
+mod next_hop;
 mod noise;
 mod nonce;
 mod onion;
+mod short_channel_id;
 mod tlv;
 mod update;
 
 use std::io;
 
 pub use channel_id::ChannelId;
+pub use channel_update::{ChannelUpdate, ForwardingTerms};
 pub use close::{ClosingComplete, ClosingSig, Shutdown};
 pub use codec::{CodecError, MessageDecoder, MessageEncoder};
 pub use control::{ErrorMessage, Init, Ping, Pong, Warning};
 pub use establish::{AcceptChannel, ChannelReady, FundingCreated, FundingSigned, OpenChannel};
 pub use features::Features;
 pub use message::{MAX_MESSAGE_SIZE, Message};
+pub use next_hop::NextHop;
 pub use noise::{HandshakeError, NodeKey, Session};
 pub use nonce::{NextLocalNonces, PartialSignatureWithNonce, PublicNonceBytes};
-pub use onion::{NextHop, ONION_SIZE, OnionPacket};
+pub use onion::{
+    EphemeralKey, Failure, FailureCode, FailureDecoder, FailureKey, FinalPayload, ForwardPayload,
+    HopPayload, ONION_SIZE, OnionError, OnionHop, OnionPacket, PaymentData, PeeledOnion,
+};
+pub use short_channel_id::{ParseShortChannelIdError, ShortChannelId};
 pub use update::{
     ChannelReestablish, CommitmentSigned, RevokeAndAck, UpdateAddHtlc, UpdateFailHtlc,
     UpdateFailMalformedHtlc, UpdateFee, UpdateFulfillHtlc,
@@ -52,6 +61,8 @@ pub enum WireError {
     NonZeroSignature,
     #[error("a BigSize integer is not minimally encoded")]
     NonMinimalBigSize,
+    #[error("a truncated integer has a leading zero, or is too long")]
+    InvalidTruncatedInteger,
     #[error("TLV type {tlv_type} is duplicated or out of order")]
     UnorderedTlv { tlv_type: u64 },
     #[error("unknown even TLV type {tlv_type}")]

@@ -49,9 +49,9 @@ impl<'a> TlvStream<'a> {
     }
 
     /// Ignores the remaining odd records, and fails on an even one.
-    pub fn finish(self) -> Result<(), WireError> {
-        match self.0.into_iter().find(|(tlv_type, _)| tlv_type % 2 == 0) {
-            Some((tlv_type, _)) => Err(WireError::UnknownEvenTlv { tlv_type }),
+    pub fn finish(&self) -> Result<(), WireError> {
+        match self.0.iter().find(|(tlv_type, _)| tlv_type % 2 == 0) {
+            Some(&(tlv_type, _)) => Err(WireError::UnknownEvenTlv { tlv_type }),
             None => Ok(()),
         }
     }
@@ -72,7 +72,7 @@ pub(super) fn write_optional(tlv_type: u64, value: &Option<impl Field>, output: 
     }
 }
 
-fn write_big_size(value: u64, output: &mut Vec<u8>) {
+pub(super) fn write_big_size(value: u64, output: &mut Vec<u8>) {
     match value {
         0..0xfd => (value as u8).write(output),
         0xfd..0x1_0000 => (0xfdu8, value as u16).write(output),
@@ -81,7 +81,7 @@ fn write_big_size(value: u64, output: &mut Vec<u8>) {
     }
 }
 
-fn read_big_size(input: &mut &[u8]) -> Result<u64, WireError> {
+pub(super) fn read_big_size(input: &mut &[u8]) -> Result<u64, WireError> {
     let (value, minimum) = match u8::read(input)? {
         0xfd => (u16::read(input)?.into(), 0xfd),
         0xfe => (u32::read(input)?.into(), 0x1_0000),

@@ -6,6 +6,7 @@ mod claims;
 mod closing;
 mod commitments;
 mod fixture;
+mod onion;
 mod vectors;
 mod wire;
 mod zero_fee;

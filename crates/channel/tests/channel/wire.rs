@@ -262,7 +262,7 @@ fn onion_carries_a_next_hop_or_is_malformed() {
     for next_hop in [forward, NextHop::Final { payload: [0; 32] }] {
         let packet = OnionPacket::from(next_hop);
         assert_eq!(packet.parse_next_hop(), Some(next_hop));
-        let mut bytes = packet.to_bytes();
+        let mut bytes = *packet.as_bytes();
         bytes[ONION_SIZE - 1] = 1;
         assert_eq!(OnionPacket::from_bytes(&bytes).parse_next_hop(), None);
     }

@@ -22,7 +22,7 @@ const KEY_ROTATION_NONCE: u64 = 1000;
 /// A node's static key, whose public key is its node id, or the ephemeral key of one handshake.
 #[derive(Clone)]
 pub struct NodeKey {
-    secret: SecretKey,
+    pub(super) secret: SecretKey,
     point: Point,
 }
 

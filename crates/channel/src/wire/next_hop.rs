@@ -1,12 +1,8 @@
 //! The plaintext routing instruction that replaces the BOLT 4 onion.
 
-use bitcoin::hashes::{Hash, sha256};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{ChannelId, WireError, encoding::Field};
-
-/// The size of `onion_routing_packet`.
-pub const ONION_SIZE: usize = 1366;
+use super::{ChannelId, ONION_SIZE, OnionPacket, encoding::Field};
 
 // BOLT 4 onions start with version 0, so neither tag can be mistaken for one.
 const FORWARD_TAG: u8 = 0x80;
@@ -26,34 +22,10 @@ pub enum NextHop {
     Final { payload: [u8; 32] },
 }
 
-/// The 1366 bytes of `onion_routing_packet`. Any content decodes, because an HTLC with an invalid
-/// packet must be committed and then failed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OnionPacket {
-    /// The packet without its trailing zeros.
-    prefix: Vec<u8>,
-}
-
 impl OnionPacket {
-    /// Wraps an arbitrary packet.
-    pub fn from_bytes(bytes: &[u8; ONION_SIZE]) -> Self {
-        let length = bytes
-            .iter()
-            .rposition(|&byte| byte != 0)
-            .map_or(0, |index| index + 1);
-        Self {
-            prefix: bytes[..length].to_vec(),
-        }
-    }
-
-    /// Returns the whole packet.
-    pub fn to_bytes(&self) -> [u8; ONION_SIZE] {
-        pad_with_zeros(&self.prefix)
-    }
-
     /// Returns the instruction, or `None` if the packet is malformed.
     pub fn parse_next_hop(&self) -> Option<NextHop> {
-        let bytes = self.to_bytes();
+        let bytes = self.as_bytes();
         let input = &mut bytes.as_slice();
         let next_hop = match u8::read(input).ok()? {
             FORWARD_TAG => NextHop::Forward {
@@ -67,13 +39,8 @@ impl OnionPacket {
             },
             _ => return None,
         };
-        let has_zero_padding = self.prefix.len() <= ONION_SIZE - input.len();
+        let has_zero_padding = input.iter().all(|&byte| byte == 0);
         has_zero_padding.then_some(next_hop)
-    }
-
-    /// Returns `sha256_of_onion` for `update_fail_malformed_htlc`.
-    pub fn compute_hash(&self) -> [u8; 32] {
-        sha256::Hash::hash(&self.to_bytes()).to_byte_array()
     }
 }
 
@@ -94,16 +61,6 @@ impl From<NextHop> for OnionPacket {
             NextHop::Final { payload } => (FINAL_TAG, payload).write(&mut bytes),
         }
         Self::from_bytes(&pad_with_zeros(&bytes))
-    }
-}
-
-impl Field for OnionPacket {
-    fn write(&self, output: &mut Vec<u8>) {
-        self.to_bytes().write(output);
-    }
-
-    fn read(input: &mut &[u8]) -> Result<Self, WireError> {
-        Ok(Self::from_bytes(&Field::read(input)?))
     }
 }
 

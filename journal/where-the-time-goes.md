@@ -51,6 +51,21 @@ The p99 is three steps on a busy channel, so those are about 17 of its 44 ms abo
 The five devices took 8.8 ms of CPU for a change, 2.8 times their required curve work. So each must get less to do, and an overload must refuse more cheaply.
 The 29 s are a backlog before admission: no step of the interval took more than 0.3 s.
 
+## Before the speed work
+
+The same two runs at `13ad014c`, which adds failover and light voters, have the same shape.
+
+| | Main job | Scale target |
+|---|---|---|
+| an arrival: p50, p99; a forward's p99 | 82, 135; 351 ms | 339 ms, 30 s; 5.3 s |
+| goodput; refused | 386/s; 0 | 1,019/s; 16,521 of 86,726 |
+| a step: p50, p90, p99 in ms | 38.9, 42.0, 45.4 | 117, 163, 212 |
+| its mean: check, log, votes | 0.1, 2.6, 36.4 | 1.1, 27.2, 92.1 |
+| the last voter's mean: queue, computing, sync | 0.5, 0.8, 2.3 (device 3) | 35, 1.7, 6.7 (any device) |
+| vCPUs: user; kernel; disk; idle | 4.4; 1.4; 0.1; 25.8 | 24.4; 3.0; 0.7; 3.5 |
+
+One run of `capacity.toml` each completed 1,352/s at `17c5a26e` and 1,757/s at `13ad014c`. So the capacity is back, and offering 4,000/s instead of 2,500/s loses 42% of it.
+
 ## What the first run found
 
 The same run at `717b94fd`, with budgets on, had a goodput of **187/s,** and its set-up took 402 s instead of 241. The machine was half idle, and a device used two vCPUs, while a vote waited 160 ms for a worker.
@@ -58,6 +73,5 @@ Each signed forward summed all 78,000 held forwards without a budget, under the 
 
 ## Not measured
 
-- `17c5a26e` at 4,000/s. With 2,500/s offered it completed 1,335/s, so it is **not shown** that the capacity is back at its earlier level.
 - Separate machines. One machine cannot tell whether a device with eight cores of its own is limited by its CPU or by its queues.
 - Budgets at scale: the 1,000 sat HTLCs of `scale_target.toml` need none.

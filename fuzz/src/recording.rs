@@ -172,6 +172,10 @@ fn send_queries(node: &mut Coordinator) {
         Request::GetLiveness,
         Request::GetWithdrawals,
         Request::SetActivation(true),
+        Request::CheckRelease {
+            source: lnquorum_protocol::Source { slot, htlc_id: 0 },
+            evidence: lnquorum_protocol::Evidence::Certified,
+        },
         Request::History(HistoryRequest::ReadRange { slot, range }),
         Request::History(HistoryRequest::ReadHtlcs { slot, end: 2 }),
         Request::History(HistoryRequest::ListGaps { first_slot }),

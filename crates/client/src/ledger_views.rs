@@ -19,7 +19,7 @@ const VOTER_CHECK_BACKOFF: Duration = Duration::from_secs(10);
 pub(crate) enum LinkVerifier {
     /// The client's view has passed it.
     Client,
-    /// It needs only a height or the absence of a claim, which the client's view is too old to show.
+    /// It needs only a height, a forward's timeout or the absence of a claim, which the client's view is too old to show.
     Voters,
 }
 
@@ -100,7 +100,11 @@ impl Client {
             transition.check_probe_expiries(&with_ledger(&presumed_ledger))?;
             let verifier = match transition.check_links(&with_ledger(ledger)) {
                 Err(Refusal::NotYet(Missing::Ledger)) if self.may_ask_voters(transition) => {
-                    let result = transition.check_links(&with_ledger(&presumed_ledger));
+                    let presumed_context = with_ledger(&presumed_ledger);
+                    let result = match ledger.get_height() < height {
+                        true => transition.check_links_without_ledger_releases(&presumed_context),
+                        false => transition.check_links(&presumed_context),
+                    };
                     result.map(|()| LinkVerifier::Voters)
                 }
                 result => result.map(|()| LinkVerifier::Client),

@@ -4,26 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::Source;
-use lnquorum_protocol::ledger::LedgerView;
 use tokio::time::sleep;
 
 use crate::channel::Outcome;
 use crate::node::Node;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Reads the recorded preimages at the start, and while the node's ledger view is behind the voters'.
-/// Only a watchtower then sees the next peer's claim on the ledger.
+/// Reads the recorded preimages at the start, and then the outcomes that the node's ledger view lacks.
 pub(crate) async fn restore_recorded_preimages(node: Arc<Node>) {
     load_preimages(&node).await;
-    while !node.client.is_fenced() {
-        let voter_height = node.client.get_confirmed_height();
-        sleep(POLL_INTERVAL).await;
-        if node.follower.get_height() < voter_height {
-            load_preimages(&node).await;
-        }
-    }
+    node.onchain.follow_voter_outcomes(&node.client).await;
 }
 
 /// Gives the resolver all recorded preimages, and fulfills the forwards among them upstream. No state

@@ -40,6 +40,7 @@ mod slot_index;
 mod spend_events;
 mod stake;
 pub mod tracker;
+mod voter_outcomes;
 mod wallet;
 pub mod watchtower;
 mod withdrawal;

@@ -1,6 +1,6 @@
 """A gateway whose bitcoind gets no blocks must not write off a forward that the next peer has claimed on the ledger.
 
-A watchtower has recorded the preimage, but no `htlc_fulfilled` arrives. The caller therefore writes the forward off
+A watchtower has recorded the preimage, so `htlc_fulfilled` must arrive. The caller still writes the forward off
 2 blocks after its expiry, and fails the incoming HTLC. With --control the bitcoind has no fault.
 """
 
@@ -49,9 +49,7 @@ def check_write_off():
         cluster.call_ledger("simminetransactions", transactions)
         cluster.mine_blocks(expiry + 2 - cluster.get_height())
         wait_until(lambda: incoming.call_slot("GetChannel").htlcs[0].recorded_preimage, "a recorded preimage")
-        expected = "`htlc_fulfilled`, or no failure of the incoming HTLC"
-        if poll_value(lambda: any(event.HasField("htlc_fulfilled") for event in list(reader.events)), 30):
-            return True, expected, "`htlc_fulfilled`"
+        has_event = bool(poll_value(lambda: any(event.HasField("htlc_fulfilled") for event in list(reader.events)), 30))
 
         def repeat_call(method, **fields):
             def get_final_status():
@@ -67,7 +65,11 @@ def check_write_off():
             updates=[{"fail": 0}],
             counterparty_nonce=incoming.peer.nonce.encode_public(),
         )
-        return failure_status != "OK", expected, f"no event, write-off {write_off_status}, failure {failure_status}"
+        return (
+            has_event and failure_status != "OK",
+            "`htlc_fulfilled`, and no failure of the incoming HTLC",
+            f"has_event={has_event}, write-off {write_off_status}, failure {failure_status}",
+        )
 
 
 run_check(check_write_off)

@@ -13,7 +13,6 @@ from peer import PEER
 from wire_channel import UPDATE_ADD
 from wire_htlcs import get_removal, process_until, process_until_idle, request_forward
 
-EXPECTED_FAILURE = r"expected: a failure; got: None"
 EXPIRY_DISTANCE_BLOCKS = 20
 # The watchtower's grace period, its claim, and `confirmation_depth` fit into these.
 RESOLUTION_BLOCKS = 14

@@ -47,6 +47,7 @@ impl Service {
                     supervisor.follow_blocks(),
                     super::refusals::report_refusals(&supervisor.client),
                     supervisor.onchain.follow_close_requests(&supervisor.client),
+                    supervisor.onchain.follow_voter_outcomes(&supervisor.client),
                     supervisor.relay_events(events)
                 )
             };

@@ -31,6 +31,7 @@ use crate::{
 };
 
 pub(crate) use self::fees::check_fee_exposure;
+pub(crate) use self::links::check_route_release;
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningParameters, get_party_keys};
 pub use self::updates::MAX_PROBE_COUNT;

@@ -100,7 +100,7 @@ Eight reverts ran again on seeds 5000 to 5399. They find entries 2 (seed 5014) a
 - [An early payout confirms to a superseded destination](bugs/changed_destination_misses_early_payout.md)
 - [Four faults without a loss](bugs/workload_finds_without_loss.md)
 - Open: a withdrawal of an output below `confirmation_depth` exits with 3 for good if a reorganization removes that output. It pays nothing, and the model excuses it.
-- Open, cause unknown: one seed's standby said "may be paid" for an approved payment whose failure an earlier host had reported.
+- [A standby said "may be paid" for a payment whose failure was reported](bugs/rotation_voids_payment_failure.md)
 - [A replaced node records a funding as a withdrawal](bugs/fenced_node_records_funding_as_withdrawal.md)
 - [A refused step hides a peer's close](bugs/refused_step_hides_peer_close.md)
 - [Lagging voters refuse a fail-back for good](bugs/lagging_voters_refuse_gateway_fail_back.md)

@@ -13,7 +13,7 @@ A model that wrote none of the code read these fixes, and tested the finds.
 | The first version of that fix tracked a stored withdrawal without announcing it, so a repeated command announced nothing. | Fixed before it was used. | `onchain/withdrawal_is_never_announced_again` |
 | A failover also forgets an evicted withdrawal. | Open. The data log could hold the inputs, but the gateway has none, and one withdrawal can exceed its size. | `operator/failover_cancels_evicted_withdrawal` (expected failure) |
 | A recovery claimed only the recorded parts of a format 5 payment. | Fixed. It reads the old receipts from its K devices, and writes nothing. | `recovery_gets_each_part_of_a_partly_recorded_payment_of_format_5` tests the client's read. No test runs `recover sweep` on such a payment. |
-| A node whose bitcoind lags does not fail back a larger forward that has timed out on chain. | Open. | `node/lagging_node_misses_onchain_timeout` (expected failure) |
+| A node whose bitcoind lags does not fail back a larger forward that has timed out on chain. | [Fixed](lagging_coordinator_misses_onchain_outcome.md) later. | `node/lagging_node_misses_onchain_timeout` |
 
 ## Changed tests
 

@@ -71,6 +71,14 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
             outcome = Outcome::Forgotten;
         }
     }
+    // A rotation can void a certificate that only this process has, and the channel forgets its
+    // evidence of the failure once the caller drops the ticket.
+    while matches!(outcome, Outcome::Released(_))
+        && (node.client.store_state_on_quorum(PAYMENT_SLOT).await)
+            .is_err_and(|error| error.is_retryable())
+    {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
     history.record_outcome(offer, outcome).await;
     outcome
 }

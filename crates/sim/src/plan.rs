@@ -114,6 +114,7 @@ impl Plan {
     pub fn from_directed_run(run: DirectedRun, seed: u64) -> Self {
         let (shape, unreliable_voters) = match run {
             DirectedRun::RotationAfterHiddenTableStep
+            | DirectedRun::RotationAfterHiddenPaymentFailure
             | DirectedRun::RotationAfterHiddenPaymentRecord => ((3, 5, 0), vec![4]),
             _ => ((3, 5, 2), Vec::new()),
         };
@@ -224,7 +225,10 @@ impl Plan {
             },
             Mode::Minority | Mode::Chaos => Limits {
                 allowance_slot: match self.directed_run {
-                    Some(DirectedRun::RotationAfterHiddenPaymentRecord) => 1,
+                    Some(
+                        DirectedRun::RotationAfterHiddenPaymentRecord
+                        | DirectedRun::RotationAfterHiddenPaymentFailure,
+                    ) => 1,
                     _ => Limits::default().allowance_slot,
                 },
                 daily_spending_limit_sat: DAILY_LIMIT_SAT,

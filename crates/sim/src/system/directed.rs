@@ -34,6 +34,8 @@ pub enum DirectedRun {
     /// The same for the record of a paid part. The operator
     /// repeats the payment after its charge has lapsed.
     RotationAfterHiddenPaymentRecord,
+    /// The same for the failure of a payment's last part. The operator repeats the payment.
+    RotationAfterHiddenPaymentFailure,
     /// A linked standby takes over repeatedly under load.
     LinkedTakeovers {
         /// The number of takeovers.
@@ -101,6 +103,9 @@ impl System {
             }
             DirectedRun::RotationAfterHiddenPaymentRecord => {
                 self.rotate_after_hidden_payment_record().await
+            }
+            DirectedRun::RotationAfterHiddenPaymentFailure => {
+                self.rotate_after_hidden_payment_failure().await
             }
             DirectedRun::DormantVoter(event) => self.execute_dormancy_run(event).await,
             DirectedRun::RestartWithSplitPeers => {
@@ -221,9 +226,18 @@ impl System {
 
     /// Pays peer 0 under the daily limit, which takes steps of the payment table.
     async fn send_fixed_payment(&self, payment_id: u64) -> Result<PaymentReceipt, Violation> {
+        (self.send_payment_with(payment_id, Resolution::Fulfill)).await
+    }
+
+    /// [`Self::send_fixed_payment`], whose parts the peer treats as `resolution` says.
+    async fn send_payment_with(
+        &self,
+        payment_id: u64,
+        resolution: Resolution,
+    ) -> Result<PaymentReceipt, Violation> {
         let instruction = Instruction {
             payment_id,
-            resolution: Resolution::Fulfill,
+            resolution,
         };
         let request = Request::Pay(PayRequest {
             peer_id: self.peers.seed.derive_node_id(0).to_compressed(),
@@ -317,6 +331,40 @@ impl System {
         Property::Execution.require(
             !(is_paid && result.is_ok_and(|receipt| receipt.attempt_count > 0)),
             format_args!("payment {hidden_id} is paid twice"),
+        )
+    }
+
+    async fn rotate_after_hidden_payment_failure(&self) -> Result<(), Violation> {
+        const ATTEMPT_COUNT: usize = 3;
+        let payment_id = self.add_payment(None).id;
+        let fail_parts = async {
+            for attempt_number in 1..=ATTEMPT_COUNT {
+                sleep(SETTLING_TIME).await;
+                if attempt_number == ATTEMPT_COUNT {
+                    self.drop_table_certificates();
+                }
+                let action = ChannelAction::ResolveHtlc {
+                    payment_id,
+                    resolution: Resolution::Fail,
+                };
+                self.peers.send_action(self.list_channels()[0].id, action);
+            }
+            sleep(SETTLING_TIME).await;
+        };
+        let payment = self.send_payment_with(payment_id, Resolution::Hold);
+        let (first_result, ()) = tokio::join!(payment, fail_parts);
+        let first_answer = first_result.err().map(|violation| violation.to_string());
+        self.replace_lost_device().await?;
+        sleep(SETTLING_TIME).await;
+        let second_result = self.send_fixed_payment(payment_id).await;
+        // Only an interrupted command may leave the outcome unknown.
+        Property::Execution.require(
+            (first_answer.as_ref())
+                .is_some_and(|answer| second_result.is_ok() || answer.contains("no answer")),
+            format_args!(
+                "the answer {first_answer:?} is followed by {:?}",
+                second_result.as_ref().err()
+            ),
         )
     }
 

@@ -45,6 +45,11 @@ fn peer_of_a_stopped_host_reconnects_to_the_restarted_one() {
 }
 
 #[test]
+fn failed_payment_is_not_reported_as_possibly_paid_after_a_rotation() {
+    check_run(DirectedRun::RotationAfterHiddenPaymentFailure);
+}
+
+#[test]
 fn htlc_right_after_a_start_is_resolved_without_a_close_or_a_loss() {
     check_run(DirectedRun::HtlcAfterStart);
 }

@@ -63,7 +63,7 @@ impl Service {
         &self,
         request: proto::SignFundingRequest,
     ) -> CallResult<proto::BroadcastFundingResponse> {
-        let state = self.require_state(request.slot)?;
+        let state = self.read_channel_state(request.slot).await?;
         let outpoint = require_channel(&state)?.parameters().funding_outpoint;
         let plan = FundingPlan {
             txid: outpoint.txid,

@@ -9,7 +9,7 @@ A model that had not written the product wrote it.
 
 | Alternative | Why not |
 |---|---|
-| more random actions in the hostile runs | Most rules need five to ten particular steps. The workloads' random search [found 1 of 20](simulated-workloads.md#the-reverted-fixes) reverted fixes. |
+| more random actions in the hostile runs | Most rules need five to ten particular steps. The workloads' random search [found 1 of 20](simulated-workloads.md#the-second-draw) reverted fixes. |
 | a fixed seed for each rule | Any change of the messages gives a seed another run. A seed's attack does not change, so each test searches that attack's seeds from the first. |
 
 The checker knows only what the node has obtained, and the ledger. It reports an output with **two owners**, a **foreign spend** of an output that an unresolved HTLC needs, and an **HTLC lost** at its guaranteed feerate.

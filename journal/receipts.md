@@ -64,5 +64,5 @@ The gateway does not know its caller's invoices, so its parts still take the two
 
 ## What a starting process reads
 
-The voters had a forward's preimage, and a restarted node [did not fulfill the forward upstream](../regressions/cases/node/restart_withholds_recorded_preimage.py).
+The voters had a forward's preimage, and a restarted node did not fulfill the forward upstream (`regressions/cases/node/restart_withholds_recorded_preimage.py`).
 The node now reads all preimage records at its start, as the gateway does, and both finish the receipts of earlier processes.

@@ -446,28 +446,24 @@ fn plan_htlc_outputs(
     htlc_keys: &HtlcKeys,
     htlcs: &[&Htlc],
 ) -> Result<Vec<PlannedOutput>, ChannelError> {
-    let plan_output = |htlc: &&Htlc| plan_htlc_output(format, owner, keys, htlc_keys, htlc);
+    let plan_outputs = |htlcs: &[&Htlc]| -> Result<Vec<_>, ChannelError> {
+        let build_tree =
+            |htlc: &&Htlc| build_htlc_tree(format, owner, keys, htlc_keys, &htlc.as_terms());
+        let trees = Vec::from_iter(htlcs.iter().map(build_tree));
+        let scripts = TaprootTree::build_script_pubkeys(&trees)?;
+        let outputs =
+            (htlcs.iter().zip(&trees).zip(scripts)).map(|((htlc, tree), script)| PlannedOutput {
+                second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
+                ..PlannedOutput::new(OutputKind::Htlc(**htlc), htlc.amount_msat / 1000, script)
+            });
+        Ok(outputs.collect())
+    };
     if htlcs.len() <= HTLCS_PER_TASK {
-        return htlcs.iter().map(plan_output).collect();
+        return plan_outputs(htlcs);
     }
-    let chunks = htlcs.par_chunks(HTLCS_PER_TASK);
-    chunks
-        .flat_map_iter(|chunk| chunk.iter().map(plan_output))
-        .collect()
-}
-
-fn plan_htlc_output(
-    format: CommitmentFormat,
-    owner: Side,
-    keys: &CommitmentKeys,
-    htlc_keys: &HtlcKeys,
-    htlc: &Htlc,
-) -> Result<PlannedOutput, ChannelError> {
-    let tree = build_htlc_tree(format, owner, keys, htlc_keys, &htlc.as_terms());
-    Ok(PlannedOutput {
-        second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
-        ..PlannedOutput::from_tree(OutputKind::Htlc(*htlc), htlc.amount_msat / 1000, &tree)?
-    })
+    let chunks = htlcs.par_chunks(HTLCS_PER_TASK).map(plan_outputs);
+    let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
+    Ok(chunks.into_iter().flatten().collect())
 }
 
 /// Maps one item per HTLC in order, in parallel if there are many.

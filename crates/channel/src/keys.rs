@@ -125,12 +125,16 @@ impl HtlcKeys {
         parameters: &ChannelParameters,
         per_commitment_point: &Point,
     ) -> Result<Self, ChannelError> {
-        let derive_key =
-            |keys: &PartyKeys| DerivedKey::derive(&keys.htlc_basepoint, per_commitment_point);
-        Ok(Self {
-            local: derive_key(&parameters.local_keys)?,
-            remote: derive_key(&parameters.remote_keys)?,
-        })
+        let pairs = [&parameters.local_keys, &parameters.remote_keys].map(|keys| {
+            let basepoint = keys.htlc_basepoint;
+            (basepoint, hash_points(per_commitment_point, &basepoint))
+        });
+        let keys = Point::add_tweaks(pairs)?;
+        let [local, remote] = [0, 1].map(|index| DerivedKey {
+            key: keys[index],
+            tweak: pairs[index].1,
+        });
+        Ok(Self { local, remote })
     }
 
     /// Returns the HTLC key of `side`.

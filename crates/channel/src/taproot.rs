@@ -40,6 +40,16 @@ impl TaprootTree {
         )))
     }
 
+    /// [`Self::build_script_pubkey`] for each of `trees`.
+    pub fn build_script_pubkeys(trees: &[Self]) -> Result<Vec<ScriptBuf>, ChannelError> {
+        let output_keys = Point::add_tweaks(trees.iter().map(|tree| {
+            let tweak = compute_tap_tweak(&tree.internal_key, Some(&tree.compute_merkle_root()));
+            (to_even_y(&tree.internal_key), tweak)
+        }))?;
+        let build_script = |key| build_p2tr_script(&serialize_x_only(key));
+        Ok(output_keys.iter().map(build_script).collect())
+    }
+
     /// Returns the control block that reveals `leaf`, which is one of this tree's leaves.
     pub fn build_control_block(&self, leaf: &ScriptBuf, output_key: &Point) -> Vec<u8> {
         let mut control_block =

@@ -150,6 +150,16 @@ impl AttestationVerifier {
         })
     }
 
+    /// [`IdentityKey::attest_batch`], whose signatures this verifier then accepts without verifying them.
+    pub fn attest_own_batch(&self, key: &IdentityKey, digests: &[Digest]) -> Vec<Attestation> {
+        let attestations = key.attest_batch(digests);
+        for (digest, attestation) in (digests.iter().zip(&attestations)).step_by(BATCH_DIGEST_COUNT)
+        {
+            self.insert_own(key, digest, attestation);
+        }
+        attestations
+    }
+
     /// Caches, without verifying, the batch of an `attestation` that `key` has just produced. One
     /// call covers every digest under the same signature.
     pub fn insert_own(&self, key: &IdentityKey, digest: &Digest, attestation: &Attestation) {

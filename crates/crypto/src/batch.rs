@@ -3,9 +3,9 @@
 //! As in BIP 340's batch verification, each equation is multiplied by a coefficient, and the sum is
 //! checked. The coefficients are hashes of all equations, so the result is the same on every voter.
 
-use k256::elliptic_curve::ops::LinearCombination;
-use k256::{ProjectivePoint, Scalar};
+use k256::Scalar;
 
+use crate::curve::{self, Sum};
 use crate::scalar::encode_scalar;
 use crate::{Point, SchnorrSignature, hash_tagged};
 
@@ -18,11 +18,21 @@ const MIN_SIGNATURE_COUNT: usize = 3;
 #[derive(Debug, Default)]
 pub struct SignatureBatch {
     equations: Vec<PointEquation>,
+    /// The BIP 340 signatures, whose nonces are decompressed together.
+    compressed: Vec<CompressedEquation>,
     has_malformed_signature: bool,
 }
 
-/// `nonce = generator_factor * G + key.1 * key.0 + second_nonce.1 * second_nonce.0`, all public.
+/// A [`PointEquation`] without a second nonce, whose nonce may be no point.
 #[derive(Debug)]
+pub(crate) struct CompressedEquation {
+    pub nonce: [u8; 33],
+    pub generator_factor: Scalar,
+    pub key: (Point, Scalar),
+}
+
+/// `nonce = generator_factor * G + key.1 * key.0 + second_nonce.1 * second_nonce.0`, all public.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct PointEquation {
     pub nonce: Point,
     pub generator_factor: Scalar,
@@ -53,12 +63,29 @@ impl SchnorrSignature {
 impl SignatureBatch {
     /// Adds the check of [`SchnorrSignature::verify`].
     pub fn push_signature(&mut self, key: &Point, message: &[u8], signature: &SchnorrSignature) {
-        self.push_equation(signature.build_equation(key, message));
+        let equation = signature.build_equation(key, message);
+        self.has_malformed_signature |= equation.is_none();
+        self.compressed.extend(equation);
     }
 
     /// Returns whether all signatures are valid. An empty batch is valid.
     pub fn verify(&self) -> bool {
-        !self.has_malformed_signature && verify_equations(&self.equations)
+        let nonces = Vec::from_iter(self.compressed.iter().map(|equation| equation.nonce));
+        let decompressed = (self
+            .compressed
+            .iter()
+            .zip(curve::decompress_points(&nonces)))
+        .map(|(equation, nonce)| {
+            Some(PointEquation {
+                nonce: nonce?,
+                generator_factor: equation.generator_factor,
+                key: equation.key,
+                second_nonce: None,
+            })
+        });
+        let equations = (self.equations.iter().copied().map(Some)).chain(decompressed);
+        !self.has_malformed_signature
+            && (equations.collect::<Option<Vec<_>>>()).is_some_and(|all| verify_equations(&all))
     }
 
     /// `None` stands for a signature that does not parse.
@@ -80,7 +107,7 @@ fn verify_equations(equations: &[PointEquation]) -> bool {
     };
     let mut generator_factor = Scalar::ZERO;
     let mut keys: Vec<(Point, Scalar)> = Vec::new();
-    let mut summands = Vec::with_capacity(equations.len() + 2);
+    let mut products = Vec::with_capacity(equations.len() + 2);
     let weighted = equations.iter().zip(derive_coefficients(equations));
     for (index, (equation, coefficient)) in weighted.enumerate() {
         generator_factor += coefficient * equation.generator_factor;
@@ -90,21 +117,17 @@ fn verify_equations(equations: &[PointEquation]) -> bool {
             _ => keys.push((key, coefficient * key_factor)),
         }
         if let Some((point, factor)) = equation.second_nonce {
-            summands.push((point.to_projective(), coefficient * factor));
+            products.push((point, coefficient * factor));
         }
         if index > 0 {
             // Negating the point keeps the coefficient short.
-            summands.push((-equation.nonce.to_projective(), coefficient));
+            products.push((equation.nonce.negate(), coefficient));
         }
     }
-    summands.extend(
-        keys.iter()
-            .map(|(key, factor)| (key.to_projective(), *factor)),
-    );
-    // The generator's table is faster than one more summand. Its only error is a sum at infinity.
-    let expected = (first.nonce.add_generator_multiple(&-generator_factor))
-        .map_or(ProjectivePoint::IDENTITY, Point::to_projective);
-    ProjectivePoint::lincomb_vartime(summands.as_slice()) == expected
+    products.append(&mut keys);
+    // The generator's table is faster than one more product.
+    let addend = curve::add_generator_multiples(&[(first.nonce.negate(), generator_factor)])[0];
+    curve::is_infinity(&Sum { addend, products })
 }
 
 /// Returns 1, then 127-bit coefficients that depend on every value in `equations`. `k256` splits a

@@ -83,8 +83,8 @@ impl ShareCombiner {
     /// batch. The error is that of the first job that fails.
     pub fn combine_batch(&mut self, jobs: &[JobShares]) -> Result<Vec<JobSignature>, CryptoError> {
         let templates = jobs.iter().map(|shares| {
-            let (_, key, session) = self.start_session(shares).ok()?;
-            Some((SignatureTemplate::new(key, &session), shares.iter_shares()))
+            let (_, _, session) = self.start_session(shares).ok()?;
+            Some((SignatureTemplate::new(&session), shares.iter_shares()))
         });
         match (templates.collect::<Option<Vec<_>>>()).and_then(SignatureTemplate::complete_batch) {
             Some(signatures) => Ok(signatures),
@@ -94,7 +94,7 @@ impl ShareCombiner {
 
     fn combine_job(&mut self, shares: &JobShares) -> Result<JobSignature, CryptoError> {
         let (signers, key, session) = self.start_session(shares)?;
-        let template = SignatureTemplate::new(key, &session);
+        let template = SignatureTemplate::new(&session);
         if let Some((signature, equation)) = template.add_shares(shares.iter_shares()) {
             let is_valid = match signature {
                 // For one signature libsecp256k1 is faster.
@@ -134,7 +134,8 @@ impl ShareCombiner {
         let devices = shares.responses.iter().map(|response| response.device);
         let signers = shared_key.threshold().collect_signers(devices)?;
         let key = get_cached(&mut self.cached_key, &job.key, || job.key.derive_key())?;
-        let session = JobSession::new(job, key, signers, shares.aggregate_nonce)?;
+        let inputs = [(job, key.tweaked, shares.aggregate_nonce)];
+        let session = JobSession::start_all(signers, &inputs)?[0];
         Ok((signers, key, session))
     }
 }

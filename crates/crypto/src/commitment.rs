@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 use zeroize::Zeroizing;
 
+use crate::curve;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 use crate::schnorr::SigningEquation;
 use crate::shamir::compute_lagrange_coefficient;
@@ -225,8 +226,7 @@ fn compute_offsets(salt: &[u8; 32], slot: u32, number: u64) -> [Scalar; 2] {
 }
 
 fn add_offsets(points: [Point; 2], offsets: [Scalar; 2]) -> Result<PublicNonce, CryptoError> {
-    Ok(PublicNonce([
-        points[0].add_generator_multiple(&offsets[0])?,
-        points[1].add_generator_multiple(&offsets[1])?,
-    ]))
+    let sums = curve::add_generator_multiples(&[0, 1].map(|index| (points[index], offsets[index])));
+    let pair = sums[0].zip(sums[1]).ok_or(CryptoError::PointAtInfinity)?;
+    Ok(PublicNonce(pair.into()))
 }

@@ -20,6 +20,7 @@ mod batch;
 mod carry;
 mod combiner;
 mod commitment;
+mod curve;
 mod encryption;
 mod error;
 mod group_keys;

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 
+use crate::curve::Sum;
 use crate::hash::hash_bip340;
-use crate::point::sum_points;
 use crate::scalar::{encode_scalar, reduce_scalar};
-use crate::schnorr::{Session, SigningEquation, TweakedKey};
+use crate::schnorr::{Session, SessionPlan, SigningEquation, TweakedKey};
 use crate::{
     AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce, SchnorrSignature, SignatureBatch,
     hash_tagged,
@@ -167,7 +167,16 @@ impl MusigContext {
         local_nonce: &PublicNonce,
         peer_nonce: &PublicNonce,
     ) -> Session {
-        Session::new_musig(
+        (self.plan_session(message, local_nonce, peer_nonce)).start_session()
+    }
+
+    pub(crate) fn plan_session<'a>(
+        &self,
+        message: &'a [u8; 32],
+        local_nonce: &PublicNonce,
+        peer_nonce: &PublicNonce,
+    ) -> SessionPlan<'a> {
+        SessionPlan::new_musig(
             &self.output_key,
             &AggregateNonce::from_nonces([local_nonce, peer_nonce]),
             message,
@@ -206,13 +215,11 @@ pub(crate) fn aggregate_keys(keys: &[Point]) -> Result<(Point, Vec<Scalar>), Cry
             }
         })
         .collect();
-    let summands: Vec<_> = keys
-        .iter()
-        .zip(&coefficients)
-        .filter_map(|(key, coefficient)| key.multiply(coefficient))
-        .collect();
-    Ok((
-        sum_points(&summands).ok_or(CryptoError::PointAtInfinity)?,
-        coefficients,
-    ))
+    let products = (keys.iter().copied().zip(coefficients.iter().copied())).collect();
+    let key = Sum {
+        addend: None,
+        products,
+    }
+    .compute_point();
+    Ok((key.ok_or(CryptoError::PointAtInfinity)?, coefficients))
 }

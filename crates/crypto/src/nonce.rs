@@ -8,7 +8,7 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::hash::hash_bip340;
-use crate::point::{derive_point, sum_points};
+use crate::point::{derive_point, derive_points, sum_points};
 use crate::scalar::reduce_scalar;
 use crate::{CryptoError, Point};
 
@@ -32,17 +32,39 @@ impl SecretNonce {
         Self::from_randomness(&randomness)
     }
 
+    /// [`Self::generate`] for `count` nonces, with one read of `rng`.
+    pub fn generate_batch(count: usize, rng: &mut impl CryptoRng) -> (Vec<Self>, Vec<PublicNonce>) {
+        let mut randomness = Zeroizing::new(vec![[0; 32]; count]);
+        rng.fill_bytes(randomness.as_flattened_mut());
+        let scalars = Zeroizing::new(Vec::from_iter(randomness.iter().map(derive_scalars)));
+        let points = derive_points(scalars.as_flattened());
+        (
+            (scalars.iter().map(|pair| Self(Zeroizing::new(*pair)))).collect(),
+            points
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(PublicNonce)
+                .collect(),
+        )
+    }
+
     pub(crate) fn from_randomness(randomness: &[u8; 32]) -> (Self, PublicNonce) {
-        const ABSENT_ARGUMENTS: [u8; 8] = [0; 8];
-        let scalars = Zeroizing::new([0, 1].map(|index| {
-            reduce_scalar(&hash_bip340(
-                "BIP0445/nonce",
-                &[randomness, &ABSENT_ARGUMENTS, &[index]],
-            ))
-        }));
+        let scalars = Zeroizing::new(derive_scalars(randomness));
         let points = scalars.each_ref().map(derive_point);
         (Self(scalars), PublicNonce(points))
     }
+}
+
+fn derive_scalars(randomness: &[u8; 32]) -> [Scalar; 2] {
+    const ABSENT_ARGUMENTS: [u8; 8] = [0; 8];
+    [0, 1].map(|index| {
+        reduce_scalar(&hash_bip340(
+            "BIP0445/nonce",
+            &[randomness, &ABSENT_ARGUMENTS, &[index]],
+        ))
+    })
 }
 
 impl PublicNonce {

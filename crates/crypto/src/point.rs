@@ -3,37 +3,17 @@
 use std::io;
 use std::sync::LazyLock;
 
-use bitcoin::secp256k1::{self, All, PublicKey, Secp256k1, SecretKey};
+use bitcoin::secp256k1::{All, PublicKey, Secp256k1};
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::elliptic_curve::{BatchNormalize, Field, point::AffineCoordinates};
+use k256::elliptic_curve::{BatchNormalize, point::AffineCoordinates};
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
-use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
+use crate::curve::{self, Sum};
+use crate::scalar::{parse_scalar, reduce_scalar};
 
 pub(crate) static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
-
-/// The base-256 digits of a scalar.
-const DIGIT_COUNT: usize = 32;
-
-/// Entry `[row][digit - 1]` is `digit * 256^row * G`. The table takes 510 KiB. Its access pattern
-/// reveals the scalar, so it serves public scalars only.
-static GENERATOR_MULTIPLES: LazyLock<[Box<[Point]>; DIGIT_COUNT]> =
-    LazyLock::new(|| std::array::from_fn(|row| compute_generator_multiples(row as u64)));
-
-/// Every process computes the table, so a row shares one field inversion.
-fn compute_generator_multiples(row: u64) -> Box<[Point]> {
-    let base = derive_point(&Scalar::from(256u32).pow_vartime([row])).to_affine();
-    let mut sum = ProjectivePoint::IDENTITY;
-    let multiples: [_; u8::MAX as usize] = std::array::from_fn(|_| {
-        sum += base;
-        sum
-    });
-    (ProjectivePoint::batch_normalize_vartime(&multiples).iter())
-        .map(|point| Point::from_affine(point).expect("the multiplier is below the group order"))
-        .collect()
-}
 
 /// A secp256k1 point other than infinity.
 ///
@@ -57,6 +37,13 @@ impl Point {
     /// Returns whether `secret * G` equals this point.
     pub fn matches_secret(&self, secret: &[u8; 32]) -> bool {
         Self::from_secret(secret) == Ok(*self)
+    }
+
+    /// [`Self::matches_secret`] in half of the time, for a `secret` that its owner has revealed.
+    /// Variable time.
+    pub fn matches_revealed_secret(&self, secret: &[u8; 32]) -> bool {
+        parse_scalar(secret)
+            .is_ok_and(|scalar| curve::add_generator_multiples(&[(*self, -scalar)])[0].is_none())
     }
 
     /// Returns the 33-byte compressed encoding.
@@ -85,6 +72,17 @@ impl Point {
         self.add_generator_multiple(&parse_scalar(tweak)?)
     }
 
+    /// [`Self::add_tweak`] for each of `pairs`.
+    pub fn add_tweaks(
+        pairs: impl IntoIterator<Item = (Self, [u8; 32])>,
+    ) -> Result<Vec<Self>, CryptoError> {
+        let parse_pair = |(point, tweak)| Ok((point, parse_scalar(&tweak)?));
+        let pairs = (pairs.into_iter().map(parse_pair)).collect::<Result<Vec<_>, CryptoError>>()?;
+        (curve::add_generator_multiples(&pairs).into_iter())
+            .map(|point| point.ok_or(CryptoError::PointAtInfinity))
+            .collect()
+    }
+
     /// Returns `a * p + b * q`, with `a` and `b` reduced modulo the group order. Variable time: all
     /// arguments must be public.
     pub fn combine_linear(
@@ -93,30 +91,19 @@ impl Point {
         b: &[u8; 32],
         q: &Self,
     ) -> Result<Self, CryptoError> {
-        let products = [p.multiply(&reduce_scalar(a)), q.multiply(&reduce_scalar(b))];
-        sum_points(products.iter().flatten()).ok_or(CryptoError::PointAtInfinity)
+        let (addend, products) = (None, vec![(*p, reduce_scalar(a)), (*q, reduce_scalar(b))]);
+        (Sum { addend, products }.compute_point()).ok_or(CryptoError::PointAtInfinity)
     }
 
-    /// Returns `self + factor * G`. Variable time: `factor` must be public. Unlike `add_exp_tweak`,
-    /// a sum of table entries needs no doubling.
+    /// Returns `self + factor * G`. Variable time: `factor` must be public.
     pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
-        // Copying the entries before the sum overlaps their cache misses.
-        let (mut summands, mut summand_count) = ([self.0; DIGIT_COUNT + 1], 1);
-        let digits = encode_scalar(factor).into_iter().rev();
-        for (row, digit) in GENERATOR_MULTIPLES.iter().zip(digits) {
-            if let Some(index) = digit.checked_sub(1) {
-                summands[summand_count] = row[usize::from(index)].0;
-                summand_count += 1;
-            }
-        }
-        let sum = PublicKey::combine_keys(&summands.each_ref()[..summand_count]);
-        sum.map(Self).map_err(|_| CryptoError::PointAtInfinity)
+        curve::add_generator_multiples(&[(*self, *factor)])[0].ok_or(CryptoError::PointAtInfinity)
     }
 
     /// Returns `factor * self` in variable time, or `None` for infinity.
     pub(crate) fn multiply(&self, factor: &Scalar) -> Option<Self> {
-        let product = self.0.mul_tweak(&CONTEXT, &convert_scalar(factor));
-        product.ok().map(Self)
+        let (addend, products) = (None, vec![(*self, *factor)]);
+        Sum { addend, products }.compute_point()
     }
 
     pub(crate) fn to_projective(self) -> ProjectivePoint {
@@ -136,7 +123,7 @@ impl Point {
         Self::from_affine(&point)
     }
 
-    fn from_affine(point: &AffinePoint) -> Result<Self, CryptoError> {
+    pub(crate) fn from_affine(point: &AffinePoint) -> Result<Self, CryptoError> {
         // `k256` represents infinity as (0, 0), which is not on the curve.
         let mut encoded = [4; 65];
         encoded[1..33].copy_from_slice(&point.x());
@@ -157,6 +144,10 @@ impl CompressedPoint {
     pub fn decompress(&self) -> Result<Point, CryptoError> {
         Point::from_compressed(&self.0)
     }
+
+    pub fn to_bytes(self) -> [u8; 33] {
+        self.0
+    }
 }
 
 impl From<&Point> for CompressedPoint {
@@ -173,11 +164,7 @@ pub(crate) fn sum_points<'a>(points: impl IntoIterator<Item = &'a Point>) -> Opt
 
 /// Returns `secret * G`, in constant time.
 pub(crate) fn multiply_generator(secret: &Scalar) -> Result<Point, CryptoError> {
-    let mut key = SecretKey::from_slice(Zeroizing::new(encode_scalar(secret)).as_slice())
-        .map_err(|_| CryptoError::PointAtInfinity)?;
-    let point = Point(key.public_key(&CONTEXT));
-    key.non_secure_erase();
-    Ok(point)
+    curve::multiply_generator(std::slice::from_ref(secret))[0].ok_or(CryptoError::PointAtInfinity)
 }
 
 /// Returns the point of a hash-derived `secret`, in constant time.
@@ -185,9 +172,11 @@ pub(crate) fn derive_point(secret: &Scalar) -> Point {
     multiply_generator(secret).expect("a hash-derived scalar is not zero")
 }
 
-fn convert_scalar(scalar: &Scalar) -> secp256k1::Scalar {
-    secp256k1::Scalar::from_be_bytes(encode_scalar(scalar))
-        .expect("a Scalar is below the group order")
+/// [`derive_point`] for each of `secrets`.
+pub(crate) fn derive_points(secrets: &[Scalar]) -> Vec<Point> {
+    (curve::multiply_generator(secrets).into_iter())
+        .map(|point| point.expect("a hash-derived scalar is not zero"))
+        .collect()
 }
 
 impl BorshSerialize for Point {
@@ -212,41 +201,15 @@ mod tests {
 
     use super::*;
 
-    fn assert_tweak_matches_libsecp256k1(secret: &Scalar, factor: &Scalar) {
-        let point = derive_point(secret);
-        let expected = point.0.add_exp_tweak(&CONTEXT, &convert_scalar(factor));
-        let expected = expected.map_err(|_| CryptoError::PointAtInfinity);
-        assert_eq!(point.add_generator_multiple(factor), expected.map(Point));
-    }
-
-    #[test]
-    fn every_table_entry_matches_libsecp256k1() {
-        for index in 0..DIGIT_COUNT {
-            for digit in 0..=u8::MAX {
-                let mut factor = [0; 32];
-                factor[index] = digit;
-                assert_tweak_matches_libsecp256k1(&Scalar::ONE, &reduce_scalar(&factor));
-            }
-        }
-    }
-
-    #[test]
-    fn sum_at_infinity_is_an_error() {
-        let secret = reduce_scalar(&[3; 32]);
-        let result = derive_point(&secret).add_generator_multiple(&-secret);
-        assert_eq!(result, Err(CryptoError::PointAtInfinity));
-    }
-
     proptest! {
         #[test]
-        fn tweak_matches_libsecp256k1(secret: [u8; 32], factor: [u8; 32], prefix_length in 0..24usize) {
-            let mut low_digits = factor;
-            low_digits[..prefix_length].fill(0);
-            let [secret, factor, low_digits] = [&secret, &factor, &low_digits].map(reduce_scalar);
-            // With `-low_digits`, an intermediate sum is infinity.
-            for secret in [secret, low_digits, -low_digits] {
-                assert_tweak_matches_libsecp256k1(&secret, &factor);
-                assert_tweak_matches_libsecp256k1(&secret, &-Scalar::ONE);
+        fn revealed_secret_matches_only_its_point(secret: [u8; 32], other: [u8; 32]) {
+            let scalar = reduce_scalar(&secret);
+            let point = derive_point(&scalar);
+            let [valid, negated] = [scalar, -scalar].each_ref().map(crate::scalar::encode_scalar);
+            prop_assert!(point.matches_revealed_secret(&valid));
+            for invalid in [negated, other, [0; 32], [0xff; 32]] {
+                prop_assert!(!point.matches_revealed_secret(&invalid));
             }
         }
     }

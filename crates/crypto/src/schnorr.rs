@@ -4,9 +4,10 @@ use bitcoin::secp256k1::{Message, schnorr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use k256::{ProjectivePoint, Scalar};
 
-use crate::batch::PointEquation;
+use crate::batch::{CompressedEquation, PointEquation};
+use crate::curve::{self, Sum};
 use crate::hash::hash_bip340;
-use crate::point::{CONTEXT, sum_points};
+use crate::point::CONTEXT;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 use crate::{AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce};
 
@@ -36,15 +37,16 @@ impl SchnorrSignature {
 
     /// Returns the equation that holds exactly if [`Self::verify`] succeeds, or `None` if the
     /// signature does not parse.
-    pub(crate) fn build_equation(&self, key: &Point, message: &[u8]) -> Option<PointEquation> {
-        let mut encoded_nonce = [2; 33];
-        encoded_nonce[1..].copy_from_slice(&self.0[..32]);
-        let final_nonce = Point::from_compressed(&encoded_nonce).ok()?;
-        self.bind_points(
-            &final_nonce,
-            key,
-            compute_challenge(&final_nonce, key, message),
-        )
+    pub(crate) fn build_equation(&self, key: &Point, message: &[u8]) -> Option<CompressedEquation> {
+        let (halves, _) = self.0.as_chunks();
+        let mut nonce = [2; 33];
+        nonce[1..].copy_from_slice(&halves[0]);
+        let challenge = compute_challenge(&halves[0], key, message);
+        Some(CompressedEquation {
+            nonce,
+            generator_factor: parse_scalar(&halves[1]).ok()?,
+            key: (*key, -get_parity_sign(key) * challenge),
+        })
     }
 
     /// `final_nonce` must have this signature's x coordinate. Both points may have an odd y.
@@ -66,7 +68,7 @@ impl SchnorrSignature {
 }
 
 /// A public key after tweaks: `point = sign * untweaked + tweak * G`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct TweakedKey {
     pub point: Point,
     sign: Scalar,
@@ -132,13 +134,21 @@ pub(crate) struct Session {
     challenge: Scalar,
 }
 
-impl Session {
+/// A [`Session`] before the multiplication that gives its final nonce.
+pub(crate) struct SessionPlan<'a> {
+    key: Point,
+    nonce: AggregateNonce,
+    nonce_coefficient: Scalar,
+    message: &'a [u8],
+}
+
+impl<'a> SessionPlan<'a> {
     /// A BIP 445 session.
     pub fn new_frost(
         key: &TweakedKey,
         signers: DeviceSet,
         nonce: &AggregateNonce,
-        message: &[u8],
+        message: &'a [u8],
     ) -> Self {
         let signer_count = signers.len() as u32;
         let encoded_signers: Vec<u8> = [signer_count]
@@ -161,7 +171,7 @@ impl Session {
     }
 
     /// A BIP 327 session.
-    pub fn new_musig(key: &Point, nonce: &AggregateNonce, message: &[u8]) -> Self {
+    pub fn new_musig(key: &Point, nonce: &AggregateNonce, message: &'a [u8]) -> Self {
         let coefficient = hash_bip340(
             "MuSig/noncecoef",
             &[&nonce.to_bytes(), &key.to_x_only(), message],
@@ -169,19 +179,47 @@ impl Session {
         Self::new(key, nonce, reduce_scalar(&coefficient), message)
     }
 
-    fn new(key: &Point, nonce: &AggregateNonce, nonce_coefficient: Scalar, message: &[u8]) -> Self {
-        let [first, second] = nonce.0;
-        let second = second.and_then(|point| point.multiply(&nonce_coefficient));
-        let final_nonce = sum_points(first.iter().chain(&second)).unwrap_or_else(|| {
-            Point::from_projective(&ProjectivePoint::GENERATOR).expect("G is not infinity")
-        });
+    fn new(
+        key: &Point,
+        nonce: &AggregateNonce,
+        nonce_coefficient: Scalar,
+        message: &'a [u8],
+    ) -> Self {
         Self {
-            final_nonce,
+            key: *key,
+            nonce: *nonce,
             nonce_coefficient,
-            challenge: compute_challenge(&final_nonce, key, message),
+            message,
         }
     }
 
+    pub fn start_session(self) -> Session {
+        Self::start_sessions(&[self])[0]
+    }
+
+    /// Starts the session of each of `plans`.
+    pub fn start_sessions(plans: &[Self]) -> Vec<Session> {
+        let build_sum = |plan: &Self| {
+            let [addend, second] = plan.nonce.0;
+            let products = Vec::from_iter(second.map(|point| (point, plan.nonce_coefficient)));
+            Sum { addend, products }
+        };
+        let final_nonces = curve::compute_sums(&Vec::from_iter(plans.iter().map(build_sum)));
+        let build_session = |(plan, final_nonce): (&Self, Option<Point>)| {
+            let final_nonce = final_nonce.unwrap_or_else(|| {
+                Point::from_projective(&ProjectivePoint::GENERATOR).expect("G is not infinity")
+            });
+            Session {
+                final_nonce,
+                nonce_coefficient: plan.nonce_coefficient,
+                challenge: compute_challenge(&final_nonce.to_x_only(), &plan.key, plan.message),
+            }
+        };
+        plans.iter().zip(final_nonces).map(build_session).collect()
+    }
+}
+
+impl Session {
     /// The equation of a signer whose secret enters the BIP 340 secret key times `key_factor`.
     pub fn build_equation(&self, key_factor: Scalar) -> SigningEquation {
         let sign = get_parity_sign(&self.final_nonce);
@@ -204,7 +242,7 @@ impl Session {
         self.challenge * secret_offset
     }
 
-    /// [`SchnorrSignature::build_equation`], without its square root, for a `signature` from
+    /// The equation of [`SchnorrSignature::verify`], without a square root, for a `signature` from
     /// [`Self::build_signature`] and this session's `key`.
     pub fn bind_signature(
         &self,
@@ -265,10 +303,10 @@ impl SigningEquation {
     }
 }
 
-fn compute_challenge(final_nonce: &Point, key: &Point, message: &[u8]) -> Scalar {
+fn compute_challenge(nonce_x: &[u8; 32], key: &Point, message: &[u8]) -> Scalar {
     reduce_scalar(&hash_bip340(
         "BIP0340/challenge",
-        &[&final_nonce.to_x_only(), &key.to_x_only(), message],
+        &[nonce_x, &key.to_x_only(), message],
     ))
 }
 

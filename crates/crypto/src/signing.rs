@@ -1,11 +1,12 @@
 //! Signatures on new messages: FROST (BIP 445), alone or nested as one MuSig2 signer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use k256::Scalar;
+use zeroize::Zeroizing;
 
 use crate::musig::nest_nonce;
-use crate::schnorr::{Session, SigningEquation};
+use crate::schnorr::{Session, SessionPlan, SigningEquation, TweakedKey};
 use crate::shamir::compute_lagrange_coefficient;
-use crate::signing_key::DerivedKey;
 use crate::{
     AggregateNonce, CryptoError, Derivation, DeviceSet, GroupKeys, MusigContext, PublicNonce,
     SecretNonce, SignatureShare, SignatureTemplate, SigningKey,
@@ -81,7 +82,10 @@ impl GroupKeys {
     pub fn sign_shares<'a>(
         &self,
         signers: DeviceSet,
-        jobs: impl IntoIterator<Item = (&'a SigningJob, &'a AggregateNonce, SecretNonce)>,
+        jobs: impl IntoIterator<
+            Item = (&'a SigningJob, &'a AggregateNonce, SecretNonce),
+            IntoIter: ExactSizeIterator,
+        >,
     ) -> Result<Vec<SignatureShare>, CryptoError> {
         Ok(self.sign_with_templates(signers, jobs)?.0)
     }
@@ -90,7 +94,10 @@ impl GroupKeys {
     pub fn sign_with_templates<'a>(
         &self,
         signers: DeviceSet,
-        jobs: impl IntoIterator<Item = (&'a SigningJob, &'a AggregateNonce, SecretNonce)>,
+        jobs: impl IntoIterator<
+            Item = (&'a SigningJob, &'a AggregateNonce, SecretNonce),
+            IntoIter: ExactSizeIterator,
+        >,
     ) -> Result<(Vec<SignatureShare>, Vec<SignatureTemplate>), CryptoError> {
         if !self
             .threshold()
@@ -102,26 +109,36 @@ impl GroupKeys {
             });
         }
         let lagrange_coefficient = compute_lagrange_coefficient(signers, self.device());
-        let mut cache = None;
-        jobs.into_iter()
-            .map(|(job, aggregate_nonce, nonce)| {
-                let (key, share) = get_cached(&mut cache, &job.key, || {
-                    let key = job.key.derive_key()?;
-                    let share = key.derive_share(&self.derive_key_share(job.key.label));
-                    Ok((key, share))
-                })?;
-                let session = JobSession::new(job, key, signers, aggregate_nonce)?;
+        let (mut cache, mut inputs, mut secrets) = (None, Vec::new(), Vec::new());
+        let jobs = jobs.into_iter();
+        // A reallocation would leave copies of the secrets behind.
+        secrets.reserve_exact(jobs.len());
+        for (job, aggregate_nonce, nonce) in jobs {
+            let (key, share) = get_cached(&mut cache, &job.key, || {
+                let key = job.key.derive_key()?;
+                let share = key.derive_share(&self.derive_key_share(job.key.label));
+                Ok((key.tweaked, share))
+            })?;
+            inputs.push((job, *key, aggregate_nonce));
+            secrets.push((nonce, share.clone()));
+        }
+        let sessions = JobSession::start_all(signers, &inputs)?;
+        let sign_job =
+            |(session, (nonce, share)): (&JobSession, &(SecretNonce, Zeroizing<Scalar>))| {
                 let equation = session.share_equation.scale_key(lagrange_coefficient);
-                let template = SignatureTemplate::new(key, &session);
-                Ok((equation.sign(&nonce.0, share), template))
-            })
-            .collect()
+                (
+                    equation.sign(&nonce.0, share),
+                    SignatureTemplate::new(session),
+                )
+            };
+        Ok(sessions.iter().zip(&secrets).map(sign_job).collect())
     }
 }
 
 /// What signers and the coordinator both compute for a job.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct JobSession {
+    pub key: TweakedKey,
     pub session: Session,
     /// The equation of a share, before its Lagrange coefficient.
     pub share_equation: SigningEquation,
@@ -129,57 +146,91 @@ pub(crate) struct JobSession {
     pub nested: Option<(PublicNonce, SigningEquation)>,
 }
 
+/// The cluster as one signer of a MuSig2 session.
+struct NestedSigner<'a> {
+    context: &'a MusigContext,
+    nonce: PublicNonce,
+    inner_coefficient: Scalar,
+}
+
 impl JobSession {
-    pub fn new(
-        job: &SigningJob,
-        key: &DerivedKey,
+    /// Starts the session of each job, which comes with its key and the sum of the signers' nonces.
+    pub fn start_all(
         signers: DeviceSet,
-        nonce: &AggregateNonce,
-    ) -> Result<Self, CryptoError> {
-        let (context, peer_nonce, inner_coefficient) = match &job.mode {
-            SigningMode::Bip340 => {
-                let session = Session::new_frost(&key.tweaked, signers, nonce, &job.message);
-                let share_equation = session.build_equation(key.tweaked.get_secret_sign());
-                return Ok(Self {
-                    session,
-                    share_equation,
-                    nested: None,
-                });
+        jobs: &[(&SigningJob, TweakedKey, &AggregateNonce)],
+    ) -> Result<Vec<Self>, CryptoError> {
+        let plans = (jobs.iter()).map(|(job, key, nonce)| plan_session(job, key, signers, nonce));
+        let (plans, nested_signers): (Vec<_>, Vec<_>) = plans.collect::<Result<_, _>>()?;
+        let sessions = SessionPlan::start_sessions(&plans).into_iter();
+        let keys = jobs.iter().map(|(_, key, _)| *key);
+        Ok((keys.zip(sessions).zip(nested_signers))
+            .map(|((key, session), signer)| Self::new(key, session, signer))
+            .collect())
+    }
+
+    fn new(key: TweakedKey, session: Session, signer: Option<NestedSigner>) -> Self {
+        let (share_equation, nested) = match signer {
+            None => (session.build_equation(key.get_secret_sign()), None),
+            Some(signer) => {
+                let equation = signer.context.build_local_equation(&session);
+                let share_equation = equation.scale_second_nonce(signer.inner_coefficient);
+                (share_equation, Some((signer.nonce, equation)))
             }
-            SigningMode::Musig {
-                context,
-                peer_nonce,
-            } => (
-                context,
-                peer_nonce,
-                context.compute_inner_coefficient(signers, nonce, peer_nonce, &job.message),
-            ),
-            SigningMode::MusigEarlyNonce {
-                context,
-                peer_nonce,
-            } => (
-                context,
-                peer_nonce,
-                context.compute_early_coefficient(signers, nonce),
-            ),
         };
-        if job.key.base_key != context.local_key()
-            || job.key.derivation != Derivation::None
-            || job.key.taproot_tweak.is_some()
-        {
-            return Err(CryptoError::KeyMismatch(
-                "a MuSig2 job's key must be the context's local_key, untweaked",
+        Self {
+            key,
+            session,
+            share_equation,
+            nested,
+        }
+    }
+}
+
+fn plan_session<'a>(
+    job: &'a SigningJob,
+    key: &TweakedKey,
+    signers: DeviceSet,
+    nonce: &AggregateNonce,
+) -> Result<(SessionPlan<'a>, Option<NestedSigner<'a>>), CryptoError> {
+    let (context, peer_nonce, inner_coefficient) = match &job.mode {
+        SigningMode::Bip340 => {
+            return Ok((
+                SessionPlan::new_frost(key, signers, nonce, &job.message),
+                None,
             ));
         }
-        let local_nonce = nest_nonce(nonce, &inner_coefficient)?;
-        let session = context.start_session(&job.message, &local_nonce, peer_nonce);
-        let equation = context.build_local_equation(&session);
-        Ok(Self {
-            session,
-            share_equation: equation.scale_second_nonce(inner_coefficient),
-            nested: Some((local_nonce, equation)),
-        })
+        SigningMode::Musig {
+            context,
+            peer_nonce,
+        } => (
+            context,
+            peer_nonce,
+            context.compute_inner_coefficient(signers, nonce, peer_nonce, &job.message),
+        ),
+        SigningMode::MusigEarlyNonce {
+            context,
+            peer_nonce,
+        } => (
+            context,
+            peer_nonce,
+            context.compute_early_coefficient(signers, nonce),
+        ),
+    };
+    if job.key.base_key != context.local_key()
+        || job.key.derivation != Derivation::None
+        || job.key.taproot_tweak.is_some()
+    {
+        return Err(CryptoError::KeyMismatch(
+            "a MuSig2 job's key must be the context's local_key, untweaked",
+        ));
     }
+    let signer = NestedSigner {
+        context,
+        nonce: nest_nonce(nonce, &inner_coefficient)?,
+        inner_coefficient,
+    };
+    let plan = context.plan_session(&job.message, &signer.nonce, peer_nonce);
+    Ok((plan, Some(signer)))
 }
 
 /// Returns the value for `key` from a single-entry cache, computing it on a miss.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 use zeroize::Zeroizing;
 
-use crate::point::{CompressedPoint, derive_point};
+use crate::point::{CompressedPoint, derive_point, derive_points};
 use crate::{
     CarryTarget, CryptoError, GroupKeys, Point, PublicNonce, SecretId, SharedKey, Threshold,
 };
@@ -85,18 +85,11 @@ impl GroupKeys {
 
     /// Returns this device's share points for `slot`.
     pub fn compute_slot_share_points(&self, slot: u32) -> SlotSharePoints {
-        let keys = KEY_KINDS.map(|kind| self.compute_share_point(KeyLabel::Slot(slot, kind)));
-        let nonces = [0, 1].map(|pair_index| {
-            self.derive_base_nonce_shares(slot, pair_index)
-                .each_ref()
-                .map(derive_point)
-        });
-        SlotSharePoints(std::array::from_fn(|index| {
-            match index.checked_sub(KEY_COUNT) {
-                None => keys[index],
-                Some(nonce_index) => nonces.as_flattened()[nonce_index],
-            }
-        }))
+        let shares: Zeroizing<[_; SECRET_COUNT]> = Zeroizing::new(std::array::from_fn(|index| {
+            *(self.derive_slot_share(slot, index as u8)).expect("index is below SECRET_COUNT")
+        }));
+        let points = derive_points(&*shares);
+        SlotSharePoints(std::array::from_fn(|index| points[index]))
     }
 
     pub(crate) fn derive_key_share(&self, label: KeyLabel) -> Zeroizing<Scalar> {

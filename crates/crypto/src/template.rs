@@ -6,7 +6,6 @@ use k256::Scalar;
 use crate::batch::PointEquation;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 use crate::signing::{JobSession, get_cached};
-use crate::signing_key::DerivedKey;
 use crate::{
     AggregateNonce, CryptoError, DeviceSet, JobSignature, PartialSignature, Point, PublicNonce,
     SchnorrSignature, SignatureBatch, SignatureShare, SigningJob,
@@ -38,13 +37,13 @@ impl SignatureTemplate {
         aggregate_nonces: &[AggregateNonce],
     ) -> Result<Vec<Self>, CryptoError> {
         let mut cached_key = None;
-        let compute_template = |(job, nonce): (&SigningJob, &AggregateNonce)| {
+        let inputs = jobs.iter().zip(aggregate_nonces).map(|(job, nonce)| {
             let key = get_cached(&mut cached_key, &job.key, || job.key.derive_key())?;
-            Ok(Self::new(key, &JobSession::new(job, key, signers, nonce)?))
-        };
-        (jobs.iter().zip(aggregate_nonces))
-            .map(compute_template)
-            .collect()
+            Ok((job, key.tweaked, nonce))
+        });
+        let inputs = inputs.collect::<Result<Vec<_>, CryptoError>>()?;
+        let sessions = JobSession::start_all(signers, &inputs)?;
+        Ok(sessions.iter().map(Self::new).collect())
     }
 
     /// Completes each template with the shares of all its signers, and verifies the signatures as
@@ -62,8 +61,8 @@ impl SignatureTemplate {
     }
 
     /// Takes no curve operation.
-    pub(crate) fn new(key: &DerivedKey, job: &JobSession) -> Self {
-        let (key, session) = (&key.tweaked, &job.session);
+    pub(crate) fn new(job: &JobSession) -> Self {
+        let (key, session) = (&job.key, &job.session);
         // In the equation for the scalar 1, the generator's factor is the sign of every scalar.
         let (equation, offset) = match job.nested {
             Some((nonce, equation)) => (

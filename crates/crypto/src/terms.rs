@@ -7,13 +7,13 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::elliptic_curve::ops::LinearCombination;
-use k256::{ProjectivePoint, Scalar};
+use k256::Scalar;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+use crate::curve::{self, Sum};
 use crate::error::check_length;
 use crate::hash::evaluate_prf;
-use crate::point::{CompressedPoint, derive_point, multiply_generator};
+use crate::point::{CompressedPoint, derive_points};
 use crate::scalar::{encode_scalar, reduce_scalar};
 use crate::shamir::evaluate_group_polynomial;
 use crate::{CryptoError, DeviceSet, Digest, GroupKeys, Point, Threshold, hash_tagged};
@@ -62,12 +62,47 @@ pub struct AssembledSecret {
 impl GroupKeys {
     /// Returns this device's term points for state `number` of `slot`.
     pub fn compute_term_points(&self, slot: u32, number: u64) -> TermPoints {
-        TermPoints(
-            self.derive_term_scalars(slot, number)
-                .iter()
-                .map(derive_point)
-                .collect(),
-        )
+        TermPoints(derive_points(&self.derive_term_scalars(slot, number)))
+    }
+
+    /// [`Self::compute_term_points`] for each of `ids`.
+    pub fn compute_term_point_batch(&self, ids: &[PointId]) -> Vec<TermPoints> {
+        let group_count = self.threshold().device_group_count();
+        let mut scalars = Zeroizing::new(Vec::with_capacity(ids.len() * group_count));
+        for id in ids {
+            scalars.extend_from_slice(&self.derive_term_scalars(id.slot, id.number));
+        }
+        (derive_points(&scalars).chunks(group_count))
+            .map(|points| TermPoints(points.to_vec()))
+            .collect()
+    }
+
+    /// [`TermList::check_and_compute_point`] for each of `lists`, which comes with its `own_digest`.
+    pub fn check_and_sum_terms(
+        &self,
+        lists: &[(PointId, &TermList, Option<Digest>)],
+    ) -> Result<Vec<Point>, CryptoError> {
+        let mut own_sums = Zeroizing::new(Vec::with_capacity(lists.len()));
+        let (mut encodings, mut weight_lists) = (Vec::new(), Vec::new());
+        for &(id, list, own_digest) in lists {
+            list.check_own_entries(self, own_digest, id)?;
+            let (own_sum, others) = list.split_terms(self, id);
+            own_sums.push(*own_sum);
+            encodings.extend(others.iter().map(|(point, _)| point.to_bytes()));
+            weight_lists.push(Vec::from_iter(others.into_iter().map(|(_, weight)| weight)));
+        }
+        let points = curve::decompress_points(&encodings).into_iter();
+        let points = (points.collect::<Option<Vec<_>>>()).ok_or(CryptoError::InvalidPoint)?;
+        let mut points = points.into_iter();
+        // An own sum is zero, and its point infinity, if all of this device's groups are disputed.
+        let own_points = curve::multiply_generator(&own_sums).into_iter();
+        let sums = own_points.zip(weight_lists).map(|(addend, weights)| Sum {
+            addend,
+            products: points.by_ref().take(weights.len()).zip(weights).collect(),
+        });
+        (curve::compute_sums(&Vec::from_iter(sums)).into_iter())
+            .map(|point| point.ok_or(CryptoError::PointAtInfinity))
+            .collect()
     }
 
     /// Returns this device's secret terms for state `number` of `slot`. Releasing them revokes it.
@@ -203,13 +238,18 @@ impl TermList {
         number: u64,
         entries: &[TermEntry],
     ) -> Result<Point, CryptoError> {
-        let summands: Vec<_> = (self.iter_weighted(slot, number))
+        let products = (self.iter_weighted(slot, number))
             .filter_map(|(group_index, _, weight)| match entries[group_index] {
-                TermEntry::Point(point) => Some((point.to_projective(), weight)),
+                TermEntry::Point(point) => Some((point, weight)),
                 TermEntry::Disputed => None,
             })
             .collect();
-        Point::from_projective(&ProjectivePoint::lincomb_vartime(summands.as_slice()))
+        let point = Sum {
+            addend: None,
+            products,
+        }
+        .compute_point();
+        point.ok_or(CryptoError::PointAtInfinity)
     }
 
     /// [`Self::check_device_entries`], then [`Self::compute_point`] at a lower cost: the device's own
@@ -222,6 +262,15 @@ impl TermList {
         slot: u32,
         number: u64,
     ) -> Result<Point, CryptoError> {
+        Ok(keys.check_and_sum_terms(&[(PointId { slot, number }, self, own_digest)])?[0])
+    }
+
+    fn check_own_entries(
+        &self,
+        keys: &GroupKeys,
+        own_digest: Option<Digest>,
+        PointId { slot, number }: PointId,
+    ) -> Result<(), CryptoError> {
         let (threshold, device) = (keys.threshold(), keys.device());
         self.validate(threshold)?;
         let own_groups = threshold.iter_device_groups(device);
@@ -229,23 +278,30 @@ impl TermList {
         if own_digest != Some(hash_device_entries(own_entries)) {
             self.check_device_entries(threshold, device, &keys.compute_term_points(slot, number))?;
         }
+        Ok(())
+    }
+
+    /// Returns the weighted sum of the terms that `keys` has, and each other entry with its weight.
+    fn split_terms(
+        &self,
+        keys: &GroupKeys,
+        PointId { slot, number }: PointId,
+    ) -> (Zeroizing<Scalar>, Vec<(CompressedPoint, Scalar)>) {
+        let (threshold, device) = (keys.threshold(), keys.device());
         let scalars = keys.derive_term_scalars(slot, number);
         let mut own_terms = vec![None; self.0.len()];
         for ((group_index, _), term) in threshold.iter_device_groups(device).zip(scalars.iter()) {
             own_terms[group_index] = Some(term);
         }
         let mut own_sum = Zeroizing::new(Scalar::ZERO);
-        let mut summands = Vec::new();
+        let mut others = Vec::new();
         for (group_index, point, weight) in self.iter_weighted(slot, number) {
             match own_terms[group_index] {
                 Some(term) => *own_sum += weight * term,
-                None => summands.push((point.decompress()?.to_projective(), weight)),
+                None => others.push((point, weight)),
             }
         }
-        // `own_sum` is zero, and its point infinity, if all of this device's groups are disputed.
-        let own_point =
-            multiply_generator(&own_sum).map_or(ProjectivePoint::IDENTITY, Point::to_projective);
-        Point::from_projective(&(own_point + ProjectivePoint::lincomb_vartime(summands.as_slice())))
+        (own_sum, others)
     }
 
     /// Assembles the secret of `point`, which is [`Self::compute_point`], from `(device, terms)` pairs.

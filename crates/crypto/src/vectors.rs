@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::musig::aggregate_keys;
 use crate::point::derive_point;
 use crate::scalar::{parse_scalar, reduce_scalar};
-use crate::schnorr::{Session, SigningEquation, TweakedKey};
+use crate::schnorr::{Session, SessionPlan, SigningEquation, TweakedKey};
 use crate::shamir::compute_lagrange_coefficient;
 use crate::{
     AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce, SchnorrSignature, SecretNonce,
@@ -302,7 +302,8 @@ fn start_frost_session(group: &Value, case: &Value) -> (TweakedKey, DeviceSet, S
     (
         key,
         signers,
-        Session::new_frost(&key, signers, &nonce, &decode_message(&case["msg"])),
+        SessionPlan::new_frost(&key, signers, &nonce, &decode_message(&case["msg"]))
+            .start_session(),
     )
 }
 
@@ -333,7 +334,7 @@ fn start_musig_session(file: &Value, case: &Value) -> (TweakedKey, Vec<Scalar>, 
     (
         key,
         coefficients,
-        Session::new_musig(&key.point, &nonce, &decode_message(message)),
+        SessionPlan::new_musig(&key.point, &nonce, &decode_message(message)).start_session(),
     )
 }
 

@@ -102,7 +102,7 @@ impl Draft<'_> {
             .get_remote_commitment(number + 1)
             .ok_or_else(|| refuse_order("a signed successor of the revoked commitment", "none"))?;
         Rule::PeerSecret.require(
-            channel.remote_points[0].matches_secret(&secret.0),
+            channel.remote_points[0].matches_revealed_secret(&secret.0),
             format_args!("the secret of the peer's point {number}"),
             "another value",
         )?;

@@ -73,9 +73,7 @@ impl Voter {
         if count > MAX_NONCE_COUNT {
             return Err(Refusal::Invalid(InvalidRequest::NonceCount { count }));
         }
-        let (secrets, nonces): (Vec<_>, Vec<_>) = (0..count)
-            .map(|_| SecretNonce::generate(&mut context.rng))
-            .unzip();
+        let (secrets, nonces) = SecretNonce::generate_batch(count as usize, &mut context.rng);
         let mut pools = self.nonces.lock();
         let first_id = pools.next_id;
         pools.next_id += u64::from(count);

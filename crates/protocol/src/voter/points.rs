@@ -41,21 +41,21 @@ impl Voter {
     pub(super) fn state_term_points(&self, ids: &[PointId]) -> Result<Reply, Refusal> {
         Rule::CommitmentPoint.require_at_most("point count", ids.len(), MAX_POINT_COUNT)?;
         let keys = self.get_group_keys()?;
-        let statements = ids.iter().map(|&id| {
-            let PointId { slot, number } = id;
-            // A point that was certified without this device's vote has left its digest behind.
-            if let Some(certified) = self.get_certified(slot) {
-                self.take_term_digest(slot, certified.state.revoked_count + 1);
-            }
-            let points = keys.compute_term_points(slot, number);
-            let digest = points.compute_digest();
-            self.term_points.lock().insert_digest(id, digest);
-            TermStatement {
-                slot,
-                number,
-                points,
-            }
-        });
+        let statements =
+            (ids.iter().zip(keys.compute_term_point_batch(ids))).map(|(&id, points)| {
+                let PointId { slot, number } = id;
+                // A point that was certified without this device's vote has left its digest behind.
+                if let Some(certified) = self.get_certified(slot) {
+                    self.take_term_digest(slot, certified.state.revoked_count + 1);
+                }
+                let digest = points.compute_digest();
+                self.term_points.lock().insert_digest(id, digest);
+                TermStatement {
+                    slot,
+                    number,
+                    points,
+                }
+            });
         Ok(self.attest_statements(statements.collect(), Response::TermPoints))
     }
 
@@ -63,20 +63,16 @@ impl Voter {
     pub(super) fn sum_terms(&self, lists: &[(PointId, TermList)]) -> Result<Vec<Point>, Refusal> {
         Rule::CommitmentPoint.require_at_most("point count", lists.len(), MAX_POINT_COUNT)?;
         let keys = self.get_group_keys()?;
-        let sum_list = |&(id, ref list): &(PointId, TermList)| {
-            let PointId { slot, number } = id;
-            let own_digest = self
-                .term_points
-                .lock()
-                .digests
-                .get(&(slot, number))
-                .copied();
-            let sum = list.check_and_compute_point(keys, own_digest, slot, number)?;
-            let digest = hash_checked_sum(id, list, &sum);
-            self.term_points.lock().insert_digest(id, digest);
-            Ok(sum)
-        };
-        lists.iter().map(sum_list).collect()
+        let inputs = Vec::from_iter(lists.iter().map(|(id, list)| {
+            let cache = self.term_points.lock();
+            (*id, list, cache.digests.get(&(id.slot, id.number)).copied())
+        }));
+        let sums = keys.check_and_sum_terms(&inputs)?;
+        for ((id, list), sum) in lists.iter().zip(&sums) {
+            let digest = hash_checked_sum(*id, list, sum);
+            self.term_points.lock().insert_digest(*id, digest);
+        }
+        Ok(sums)
     }
 
     /// Returns the cached digest of point `number`, and evicts it and the slot's earlier ones.

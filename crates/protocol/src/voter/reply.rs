@@ -120,13 +120,9 @@ impl Voter {
             })
             .copied()
             .collect();
-        let attestations = self.keys.identity.attest_batch(&digests);
-        // The vote comes back in certificates, where it then costs no verification.
-        if let Some((digest, attestation)) = digests.first().zip(attestations.first()) {
-            self.cluster
-                .verifier()
-                .insert_own(&self.keys.identity, digest, attestation);
-        }
+        // The votes come back in certificates, where they then cost no verification.
+        let attestations =
+            (self.cluster.verifier()).attest_own_batch(&self.keys.identity, &digests);
         let mut votes = attestations.into_iter().map(|attestation| Vote {
             voter: self.index,
             attestation,

@@ -9,16 +9,15 @@ from contextlib import suppress
 from checks import TIMEOUT_S, require_true, wait_until
 from cluster import Cluster
 from node_actions import PUSH_MSAT
-from peer import PEER, build_addition
+from onion import build_final_payload
+from peer import build_addition
 from registry import register_node_case, require_anchors
 from wire_channel import (
     CHANNEL_READY,
     UPDATE_ADD,
-    UPDATE_FAIL,
     UPDATE_FULFILL,
-    prefix_u16_length,
 )
-from wire_htlcs import expect_removal, process_until_idle, request_forward, send_fulfillment
+from wire_htlcs import expect_removal, fail_with_message, process_until_idle, request_forward, send_fulfillment
 from wire_setup import (
     open_ready_channel,
     require_open,
@@ -30,18 +29,17 @@ def relay_failure_reason(cluster: Cluster) -> None:
     """https://github.com/ACINQ/eclair/pull/30
 
     BOLT 4: an intermediate node returns the downstream failure, so that the payer can tell a permanent one.
-    The node's failure reasons are in plaintext.
     """
     incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
-    request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
-    outgoing.receive_update(UPDATE_ADD)
+    expiry = cluster.get_height() + 200
+    request_forward(incoming, outgoing, 5_000_000, expiry)
     # incorrect_or_unknown_payment_details
-    expected_reason = struct.pack(">HQI", 0x400F, 5_000_000, cluster.get_height())
-    outgoing.send_message(UPDATE_FAIL, outgoing.channel_id, bytes(8), prefix_u16_length(expected_reason))
-    outgoing.peer.parties[PEER].updates.append({"fail": 0})
-    outgoing.commit_updates()
-    reason = incoming.receive_update(UPDATE_FAIL)[42:]
-    require_true(expected_reason in reason, f"expected reason {expected_reason.hex()}, got {reason.hex()}")
+    message = struct.pack(">HQI", 0x400F, 5_000_000, cluster.get_height())
+    onion = fail_with_message(outgoing, outgoing.receive_update(UPDATE_ADD), message)
+    is_expected = onion.is_final and onion.records == build_final_payload(5_000_000, expiry)
+    require_true(is_expected, f"unexpected payload {onion.records}")
+    failure = incoming.receive_failure()
+    require_true(failure == (1, message), f"expected {message.hex()} of hop 1, got {failure}")
 
 
 @require_anchors

@@ -142,7 +142,7 @@ def refuse_overpayment(cluster: Cluster) -> None:
     """BOLT 4: more than twice the amount fails with incorrect_or_unknown_payment_details."""
     channel, payment_hash = open_ready_channel(cluster), create_invoice(cluster, 10_000_000)
     commit_part(channel, payment_hash, 20_000_001)
-    reason = channel.receive_update(UPDATE_FAIL)[42:]
+    reason = channel.receive_failure()[1]
     require_true(reason.startswith(struct.pack(">HQ", 0x400F, 20_000_001)), f"unexpected reason {reason.hex()}")
     commit_part(channel, payment_hash, 20_000_000)
     expect_removal(channel, 1, "fulfill")
@@ -154,7 +154,7 @@ def refuse_part_near_its_expiry(cluster: Cluster) -> None:
     channel, payment_hash = open_ready_channel(cluster), create_invoice(cluster, 10_000_000)
     cluster.wait_for_node_height()
     commit_part(channel, payment_hash, 10_000_000, 19)
-    reason, expected = channel.receive_update(UPDATE_FAIL)[42:], (0x400F, 10_000_000, cluster.get_height())
+    reason, expected = channel.receive_failure()[1], (0x400F, 10_000_000, cluster.get_height())
     require_true(reason.startswith(struct.pack(">HQI", *expected)), f"unexpected reason {reason.hex()}")
     commit_part(channel, payment_hash, 10_000_000, 20)
     expect_removal(channel, 1, "fulfill")

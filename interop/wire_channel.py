@@ -8,6 +8,7 @@ from pyln.proto import wire
 
 from checks import TIMEOUT_S, CheckError, Fields
 from cluster import Cluster
+from onion import SentOnion, build_final_payload, build_forward_payload
 from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer, build_addition, build_fulfillment
 from taproot import Nonce, generate_scalar, multiply_point, prefix_length
 
@@ -17,7 +18,6 @@ CLOSING_COMPLETE, CLOSING_SIG, UPDATE_ADD, UPDATE_FAIL, COMMITMENT_SIGNED = 40, 
 REVOKE_AND_ACK, UPDATE_FEE, UPDATE_FAIL_MALFORMED, CHANNEL_REESTABLISH = 133, 134, 135, 136
 UPDATE_FULFILL = 130
 SIMPLE_TAPROOT, TAPROOT_ZERO_FEE = 80, 82
-FINAL_HOP = b"\x81"
 CONFIG_FORMAT = ">QQQQIHH"
 
 
@@ -47,6 +47,8 @@ class WireChannel:
         self.type_bit = SIMPLE_TAPROOT if cluster.uses_anchors else TAPROOT_ZERO_FEE
         self.features = encode_bits(1, 13, 27, 45, 61, self.type_bit + 1, 267, *feature_bits)
         self.channel_id, self.last_node_secret = os.urandom(32), bytes(32)
+        # The id under which the node forwards over the channel, and the onions of the peer's HTLCs by id.
+        self.node_alias, self.sent_onions = bytes(8), dict[int, SentOnion]()
         self.shutdown: bytes | None = None
         self.closee_nonce, self.next_node_closee_nonce = Nonce(), b""
         self.connect_node()
@@ -190,7 +192,8 @@ class WireChannel:
         self.cluster.mine_blocks(3)
         ready = self.expect_message(CHANNEL_READY)
         self.peer.parties[NODE].points.append(ready[32:65])
-        self.peer.node_nonce = decode_tlvs(ready[65:])[4]
+        records = decode_tlvs(ready[65:])
+        self.node_alias, self.peer.node_nonce = records.get(1, self.node_alias), records[4]
 
     def send_ready(self, odd_tlvs: bytes = b"") -> None:
         point, nonce = self.peer.parties[PEER].points[1], self.peer.renew_nonce()
@@ -202,22 +205,31 @@ class WireChannel:
         self.receive_ready()
         self.send_ready()
 
-    def send_update(self, update: Fields, tlvs: bytes = b"", next_hop: bytes = FINAL_HOP) -> None:
-        """Sends `update_fee` or `update_add_htlc`. The default `next_hop` makes the node itself the payee."""
+    def send_update(self, update: Fields, tlvs: bytes = b"", onion: SentOnion | None = None) -> None:
+        """Sends `update_fee` or `update_add_htlc`. The default `onion` makes the node itself the payee."""
         updates = self.peer.parties[PEER].updates
         if htlc := update.get("add"):
             htlc_id = sum("add" in earlier for earlier in updates)
             terms = struct.pack(">QQ32sI", htlc_id, htlc["amount_msat"], htlc["payment_hash"], htlc["cltv_expiry"])
-            self.send_message(UPDATE_ADD, self.channel_id, terms, next_hop.ljust(1366, b"\0"), tlvs)
+            payload = build_final_payload(htlc["amount_msat"], htlc["cltv_expiry"])
+            self.sent_onions[htlc_id] = onion or SentOnion([(self.cluster.node_id, payload)], htlc["payment_hash"])
+            self.send_message(UPDATE_ADD, self.channel_id, terms, self.sent_onions[htlc_id].packet, tlvs)
         else:
             self.send_message(UPDATE_FEE, self.channel_id, update["feerate_per_kw"].to_bytes(4), tlvs)
         updates.append(update)
 
+    def add_forward(self, addition: Fields, outgoing: "WireChannel", amount_msat: int, expiry: int) -> None:
+        """Sends `addition` with an onion that asks for an HTLC of `amount_msat` and `expiry` to `outgoing`."""
+        hops = [
+            (self.cluster.node_id, build_forward_payload(outgoing.node_alias, amount_msat, expiry)),
+            (outgoing.node_id, build_final_payload(amount_msat, expiry)),
+        ]
+        self.send_update(addition, onion=SentOnion(hops, addition["add"]["payment_hash"]))
+
     def send_forward(self, outgoing: "WireChannel", amount_msat: int) -> None:
         """Commits an HTLC that asks for a forward to `outgoing`."""
         expiry = self.cluster.get_height() + 200
-        next_hop = b"\x80" + outgoing.channel_id + struct.pack(">QI", amount_msat, expiry)
-        self.send_update(build_addition(amount_msat, expiry + 100), next_hop=next_hop)
+        self.add_forward(build_addition(amount_msat, expiry + 100), outgoing, amount_msat, expiry)
         self.commit_updates()
 
     def send_commitment(self) -> None:
@@ -244,6 +256,11 @@ class WireChannel:
         self.send_commitment()
         self.expect_message(REVOKE_AND_ACK)
         return body
+
+    def receive_failure(self) -> tuple[int, bytes]:
+        """Returns the index of the erring hop and the message of the node's next `update_fail_htlc`."""
+        body = self.receive_update(UPDATE_FAIL)
+        return self.sent_onions[int.from_bytes(body[32:40])].decode_failure(body[42:])
 
     def send_shutdown(self, script: bytes = PEER_SCRIPT) -> None:
         self.closee_nonce = Nonce()

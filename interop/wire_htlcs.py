@@ -1,17 +1,20 @@
 """Sends HTLCs to the reference node, and processes its answers."""
 
 import select
-import struct
 import time
 from collections.abc import Callable
 
-from checks import require_true, wait_until
+from checks import Fields, require_true, wait_until
+from onion import ReceivedOnion, SentOnion
 from peer import NODE, PEER, build_addition, build_fulfillment
 from wire_channel import (
     COMMITMENT_SIGNED,
     REVOKE_AND_ACK,
+    UPDATE_FAIL,
+    UPDATE_FAIL_MALFORMED,
     UPDATE_FULFILL,
     WireChannel,
+    prefix_u16_length,
 )
 from wire_setup import get_summary
 
@@ -79,8 +82,7 @@ def request_forward(
 ) -> int:
     """Commits an HTLC on `incoming` that asks for a forward to `outgoing`, and returns its cltv_expiry."""
     incoming_expiry = outgoing_expiry + 40
-    next_hop = b"\x80" + outgoing.channel_id + struct.pack(">QI", amount_msat, outgoing_expiry)
-    incoming.send_update(build_addition(amount_msat, incoming_expiry, preimage), next_hop=next_hop)
+    incoming.add_forward(build_addition(amount_msat, incoming_expiry, preimage), outgoing, amount_msat, outgoing_expiry)
     incoming.commit_updates()
     return incoming_expiry
 
@@ -88,6 +90,23 @@ def request_forward(
 def send_fulfillment(channel: WireChannel, htlc_id: int, preimage: bytes = bytes(32)) -> None:
     channel.send_message(UPDATE_FULFILL, channel.channel_id, htlc_id.to_bytes(8), preimage)
     channel.peer.parties[PEER].updates.append(build_fulfillment(htlc_id, preimage))
+
+
+def fail_with_message(channel: WireChannel, addition: bytes, message: bytes) -> ReceivedOnion:
+    """Peels the onion of the node's `update_add_htlc`, and commits a failure with `message` for its sender."""
+    onion = ReceivedOnion(addition[84:], channel.node_key, addition[48:80])
+    reason = prefix_u16_length(onion.build_reason(message))
+    channel.send_message(UPDATE_FAIL, channel.channel_id, addition[32:40], reason)
+    channel.peer.parties[PEER].updates.append({"fail": int.from_bytes(addition[32:40])})
+    channel.commit_updates()
+    return onion
+
+
+def require_replay_refusal(channel: WireChannel, addition: Fields, onion: SentOnion) -> None:
+    channel.send_update(addition, onion=onion)
+    channel.commit_updates()
+    code = channel.receive_update(UPDATE_FAIL_MALFORMED)[72:74]
+    require_true(code == b"\xc0\x05", f"expected invalid_onion_hmac for a replay, got {code.hex()}")
 
 
 def send_part(channel: WireChannel, payment_hash: bytes, amount_msat: int, cltv_expiry: int) -> None:

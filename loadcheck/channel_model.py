@@ -22,7 +22,6 @@ class Htlc:
     amount_msat: int
     payment_hash: bytes = field(repr=False)
     expiry: int
-    is_forward: bool
     is_signed: bool = False
     # `fulfilled`, `failed` or `timed out`. The ledger overrides a removal that was sent but not committed.
     outcome: str | None = None
@@ -101,8 +100,8 @@ class Channel:
         earlier = self.htlcs.get((side, htlc_id))
         # The node may replace a commitment that the peer has not received.
         if not earlier or earlier.payment_hash != payment_hash:
-            amount_msat, expiry, is_forward = message.read_integer(42), message.read_integer(82, 4), message.data[86]
-            htlc = Htlc(self, side, message.time, amount_msat, payment_hash, expiry, is_forward == 0x80)
+            amount_msat, expiry = message.read_integer(42), message.read_integer(82, 4)
+            htlc = Htlc(self, side, message.time, amount_msat, payment_hash, expiry)
             self.htlcs[side, htlc_id] = htlc
             self.unsigned_ids[side].append(htlc_id)
 

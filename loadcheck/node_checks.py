@@ -1,6 +1,7 @@
 """Checks the reference node's channels, HTLCs and funds."""
 
 import itertools
+import json
 import math
 from collections import Counter, defaultdict
 
@@ -51,8 +52,11 @@ class NodeChecks:
         self.htlcs = [htlc for channel in self.channels.values() for htlc in channel.htlcs.values() if htlc.is_signed]
         for htlc in self.htlcs:
             (self.incoming if htlc.side == PEER else self.outgoing)[htlc.payment_hash].append(htlc)
-        self.forwards = [(htlc, self.outgoing[htlc.payment_hash]) for htlc in self.htlcs if htlc.side == PEER]
-        self.forwards = [(source, targets) for source, targets in self.forwards if source.is_forward and targets]
+        # The onions are opaque, so each incoming HTLC that pays no invoice counts as a forward.
+        invoices = [json.loads(event["stdout"]) for event in self.events["invoice"] if event["status"] == 0]
+        invoice_hashes = {bytes.fromhex(invoice["payment_hash"]) for invoice in invoices}
+        self.sources = [htlc for htlc in self.htlcs if htlc.side == PEER and htlc.payment_hash not in invoice_hashes]
+        self.forwards = [(htlc, targets) for htlc in self.sources if (targets := self.outgoing[htlc.payment_hash])]
         # A simulated peer that has broadcast a commitment stops updating, even if that never confirms.
         actions = self.events["peer_close"]
         self.abandoned_ids = {bytes.fromhex(event["channel_id"]) for event in actions if event["action"] != "shutdown"}
@@ -69,7 +73,7 @@ class NodeChecks:
         self.check_availability()
         self.report.update_times = [time for htlc in self.htlcs for time in (htlc.time, htlc.end_time) if time]
         self.report.figures["forwards"] = dict(Counter(source.outcome for source, _ in self.forwards))
-        self.report.figures["refused forwards"] = sum(h.is_forward for h in self.htlcs) - len(self.forwards)
+        self.report.figures["refused forwards"] = len(self.sources) - len(self.forwards)
         self.report.figures["closes"] = dict(Counter(channel.close_kind for channel in self.channels.values()))
 
     def is_active(self, channel: Channel) -> bool:

@@ -22,7 +22,7 @@ from session import Session
 HANDSHAKE_TIMEOUT_S = 2
 DIAL_TIMEOUT_S = 9
 # The checks read only this many bytes of a message, by its type.
-RECORDED_SIZES = {1: 400, 17: 400, 32: 330, 33: 330, 128: 87, 132: 34}
+RECORDED_SIZES = {1: 400, 17: 400, 32: 330, 33: 330, 128: 86, 132: 34}
 
 
 class ExactSocket:

@@ -12,8 +12,8 @@ UPDATE_ADD_HTLC, UPDATE_FULFILL_HTLC, UPDATE_FAIL_HTLC = 128, 130, 131
 COMMITMENT_SIGNED, REVOKE_AND_ACK, CHANNEL_REESTABLISH = 132, 133, 136
 
 TAPROOT_ZERO_FEE, INDEPENDENT_SECRETS = 82, 266
-# The onion that makes a simulated peer the payee.
-FINAL_HOP_ONION = b"\x81".ljust(1366, b"\0")
+# No peer can read this onion, so it fails the HTLC.
+EMPTY_ONION = bytes(1366)
 
 NODE_KEY = wire.PrivateKey(secrets.token_bytes(32))
 NODE_ID: bytes = NODE_KEY.public_key().serializeCompressed()

@@ -173,7 +173,7 @@ class Node:
         """Makes two updates: we offer an HTLC that nobody can claim, and the peer fails it."""
         number, backing = 2 * htlc_id + 1, api.Backing(kind=api.Backing.PROBE, ticket=htlc_id)
         htlc = api.AddHtlc(amount_msat=1, payment_hash=PROBE_HASH, cltv_expiry=PROBE_EXPIRY, backing=backing)
-        message = struct.pack(">QQ32sI", htlc_id, 1, PROBE_HASH, PROBE_EXPIRY) + bolt.FINAL_HOP_ONION
+        message = struct.pack(">QQ32sI", htlc_id, 1, PROBE_HASH, PROBE_EXPIRY) + bolt.EMPTY_ONION
         self.send_commitment(number, [api.Update(add=htlc)], (bolt.UPDATE_ADD_HTLC, message))
         self.receive_commitment(number, [], self.receive_revocation(number - 1))
 

@@ -22,7 +22,9 @@ use std::sync::LazyLock;
 use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
 use lnquorum_bench::workload::Workload;
-use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
+use lnquorum_channel::wire::{
+    ChannelId, Failure, Message, NodeKey, OnionPacket, Session, ShortChannelId,
+};
 use lnquorum_console::relay;
 use lnquorum_crypto::{Point, PublicIdentity, PublicNonce, SignatureTemplate};
 use lnquorum_device::commands::approval::edit_limits;
@@ -170,13 +172,32 @@ fn parse_settings(bytes: &[u8]) {
     }
 }
 
+/// Reads `bytes` as a packet, and as the payload and the failure behind a valid HMAC.
+fn parse_onion(bytes: &[u8]) {
+    let (key, hash) = (NodeKey::from_hash(&[1; 32]), [2; 32]);
+    if let Some(bytes) = bytes.last_chunk() {
+        let _ = OnionPacket::from_bytes(bytes).peel(&key, &hash);
+    }
+    if let Some(failure) = Failure::decode(bytes) {
+        assert_eq!(
+            Failure::decode(&failure.encode()).map(|decoded| decoded.code),
+            Some(failure.code)
+        );
+    }
+    let hops = vec![(key.get_node_id(), bytes.to_vec()); 1 + bytes.len() % 2];
+    if let Ok((packet, decoder)) = OnionPacket::build_from_payloads(&[3; 32], hops, &hash) {
+        let _ = (packet.peel(&key, &hash), decoder.decode_failure(bytes));
+    }
+}
+
 fn parse_peer_message(bytes: &[u8]) {
     let _ = bytes.first_chunk().map(PublicNonce::from_bytes);
+    parse_onion(bytes);
     let Ok(message) = Message::decode(bytes) else {
         return;
     };
-    if let Message::UpdateAddHtlc(add) = &message {
-        let _ = add.onion.parse_next_hop();
+    if let Message::ChannelUpdate(update) = &message {
+        update.is_signed_by(&get_valid_point());
     }
     if let Ok(encoded) = message.encode() {
         assert_eq!(Message::decode(&encoded).ok(), Some(message));
@@ -261,6 +282,7 @@ fn apply_step(step_index: u8, bytes: &[u8]) -> Option<()> {
 fn parse_text(text: &str) {
     let _ = (
         text.parse::<ChannelId>(),
+        text.parse::<ShortChannelId>(),
         text.parse::<PublicIdentity>(),
         text.parse::<Fingerprint>(),
         text.parse::<Name>(),
@@ -331,7 +353,7 @@ fn write_seeds() {
             .map(|value| [&[FILE][..], value].concat()),
     );
     let point = get_valid_point().to_compressed();
-    for message_type in (1..=41u16).chain(128..=136) {
+    for message_type in (1..=41u16).chain(128..=136).chain([258]) {
         // Every alignment of a run of points, so that some seed has them where the message does.
         seeds.extend((0..33).map(|offset| {
             [
@@ -343,7 +365,16 @@ fn write_seeds() {
             .concat()
         }));
     }
+    // A forward's payload, a payee's, and `temporary_channel_failure`.
+    for bytes in [
+        &[16, 2, 1, 9, 4, 1, 9, 6, 8, 0, 0, 0, 0, 0, 0, 0, 1][..],
+        &[&[41, 2, 1, 9, 4, 1, 9, 8, 33][..], &[7; 33]].concat(),
+        &[&[0x10, 7, 0, 138, 1, 2][..], &[7; 136]].concat(),
+    ] {
+        seeds.push([&[PEER_MESSAGE][..], bytes].concat());
+    }
     for text in [
+        "800000x12x1",
         "fee_reserve_sat=30000000 allow_anchor_channels=true",
         "[::1]:9736",
         "0,2,4",

@@ -24,12 +24,11 @@ def leave_pending_route(cluster, incoming, outgoing, expiry):
     def has_route(name):
         return route_bytes in read_files(cluster.directory / name / "data")
 
-    next_hop = b"\x80" + outgoing.channel_id + struct.pack(">QI", AMOUNT_MSAT, expiry)
     # A failed HTLC first, so that the node owns the channel's steps and has its next point.
     incoming.send_update(build_addition(1_000, expiry + 40))
     incoming.commit_updates()
     process_until_idle(incoming)
-    incoming.send_update(build_addition(AMOUNT_MSAT, expiry + 40), next_hop=next_hop)
+    incoming.add_forward(build_addition(AMOUNT_MSAT, expiry + 40), outgoing, AMOUNT_MSAT, expiry)
     for name in OTHER_VOTERS:
         os.kill(cluster.initial_pids[name], signal.SIGSTOP)
     # The step that holds this commitment also routes its HTLC.

@@ -1,85 +1,76 @@
-//! The `reason` of `update_fail_htlc`: a BOLT 4 failure message, in plaintext.
+//! Why an HTLC is failed, and the message that says so.
 
-use lnquorum_channel::wire::Message;
+use std::sync::LazyLock;
+
+use lnquorum_channel::wire::{Failure, FailureCode, FailureKey, Message, ONION_SIZE, OnionPacket};
 use lnquorum_client::{HtlcRefusal, RefusalScope};
 
 /// The sender avoids all channels of the node for a while.
-pub(crate) const TEMPORARY_NODE_FAILURE: [u8; 2] = [0x20, 0x02];
+pub(crate) const TEMPORARY_NODE_FAILURE: Failure =
+    Failure::new(FailureCode::TEMPORARY_NODE_FAILURE);
 /// The other parts of a payment have not arrived in time.
-pub(crate) const MPP_TIMEOUT: [u8; 2] = [0x00, 0x17];
-pub(crate) const INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS: [u8; 2] = [0x40, 0x0f];
+pub(crate) const MPP_TIMEOUT: Failure = Failure::new(FailureCode::MPP_TIMEOUT);
+/// The code of `update_fail_malformed_htlc` for an HTLC whose onion is lost, so that no failure can be
+/// encrypted. It has only the flag `BADONION`, because each such code of BOLT 4 is permanent.
+pub(crate) const LOST_ONION_CODE: FailureCode = FailureCode(0x8002);
+
+/// The packet of a probe, and of an offered HTLC whose own is lost. The peer fails it as malformed.
+pub(crate) static EMPTY_ONION: LazyLock<OnionPacket> =
+    LazyLock::new(|| OnionPacket::from_bytes(&[0; ONION_SIZE]));
 
 /// The longest reason that is relayed. BOLT 4's usual packet has 292 bytes.
 const MAX_REASON_BYTES: usize = 4096;
 
-/// Builds the reason for an HTLC of `amount_msat` that has no open invoice, or exceeds it.
-pub(crate) fn build_incorrect_payment_reason(amount_msat: u64, height: u32) -> Vec<u8> {
-    let code = &INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS[..];
-    [code, &amount_msat.to_be_bytes(), &height.to_be_bytes()].concat()
+/// What the sender of a failed HTLC is told.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum FailureReason {
+    /// A failure of this node, or the next peer's `update_fail_malformed_htlc`.
+    Plain(Failure),
+    /// The `reason` of the next peer's `update_fail_htlc`.
+    Encrypted(Vec<u8>),
 }
 
-/// Why this node, and not the next one, fails a forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ForwardFailure {
-    TemporaryNodeFailure,
-    TemporaryChannelFailure,
-    PermanentChannelFailure,
-    UnknownNextPeer,
-    AmountBelowMinimum { outgoing_msat: u64 },
-    FeeInsufficient { incoming_msat: u64 },
-    IncorrectCltvExpiry { outgoing_expiry: u32 },
-    ExpiryTooSoon,
-    ExpiryTooFar,
-}
-
-impl ForwardFailure {
-    /// Returns the failure for a `refusal` without further data. It blames the node only if no other
-    /// channel or amount would pass.
-    pub fn from_refusal(refusal: HtlcRefusal) -> Self {
-        match refusal {
-            HtlcRefusal::UnknownChannel => Self::UnknownNextPeer,
-            HtlcRefusal::StepLimit | HtlcRefusal::SlowSteps | HtlcRefusal::AdmissionTimeout => {
-                Self::TemporaryNodeFailure
+impl FailureReason {
+    /// Returns the id of the HTLC that `message` fails, and the reason to pass upstream.
+    pub fn from_message(message: &Message) -> Option<(u64, Self)> {
+        match message {
+            Message::UpdateFailHtlc(fail) if fail.reason.len() <= MAX_REASON_BYTES => {
+                Some((fail.id, Self::Encrypted(fail.reason.clone())))
             }
-            _ if refusal.get_scope() == RefusalScope::Outage => Self::TemporaryNodeFailure,
-            _ => Self::TemporaryChannelFailure,
+            // The sender's onion is not at fault for `EMPTY_ONION`.
+            Message::UpdateFailMalformedHtlc(fail)
+                if fail.sha256_of_onion != EMPTY_ONION.compute_hash() =>
+            {
+                let code = FailureCode(fail.failure_code);
+                let failure = match code {
+                    LOST_ONION_CODE => Failure::new(FailureCode::TEMPORARY_CHANNEL_FAILURE),
+                    _ => Failure::with_data(code, fail.sha256_of_onion),
+                };
+                code.is_bad_onion()
+                    .then_some((fail.id, Self::Plain(failure)))
+            }
+            _ => None,
         }
     }
 
-    /// Returns the failure message. Its `channel_update` has length 0, because the node has no gossip.
-    pub fn encode(self) -> Vec<u8> {
-        const PERM: u16 = 0x4000;
-        const UPDATE: u16 = 0x1000;
-        let (code, data): (u16, &[u8]) = match self {
-            Self::TemporaryNodeFailure => (u16::from_be_bytes(TEMPORARY_NODE_FAILURE), &[]),
-            Self::TemporaryChannelFailure => (UPDATE | 7, &[]),
-            Self::PermanentChannelFailure => (PERM | 8, &[]),
-            Self::UnknownNextPeer => (PERM | 10, &[]),
-            Self::AmountBelowMinimum { outgoing_msat } => {
-                (UPDATE | 11, &outgoing_msat.to_be_bytes())
-            }
-            Self::FeeInsufficient { incoming_msat } => (UPDATE | 12, &incoming_msat.to_be_bytes()),
-            Self::IncorrectCltvExpiry { outgoing_expiry } => {
-                (UPDATE | 13, &outgoing_expiry.to_be_bytes())
-            }
-            Self::ExpiryTooSoon => (UPDATE | 14, &[]),
-            Self::ExpiryTooFar => (21, &[]),
-        };
-        let channel_update: &[u8] = if code & UPDATE == 0 { &[] } else { &[0, 0] };
-        [&code.to_be_bytes(), data, channel_update].concat()
+    /// Returns the `reason` of `update_fail_htlc`.
+    pub fn encrypt(&self, key: &FailureKey) -> Vec<u8> {
+        match self {
+            Self::Plain(failure) => key.build_reason(failure),
+            Self::Encrypted(reason) => key.wrap_reason(reason),
+        }
     }
 }
 
-/// Returns the id of the HTLC that `message` fails, and the reason to pass upstream.
-pub(crate) fn extract_failure(message: &Message) -> Option<(u64, Vec<u8>)> {
-    match message {
-        Message::UpdateFailHtlc(fail) if fail.reason.len() <= MAX_REASON_BYTES => {
-            Some((fail.id, fail.reason.clone()))
+/// Returns the code for a forward's `refusal` without further data. It blames the node only if no other
+/// channel or amount would pass.
+pub(crate) fn select_failure_code(refusal: HtlcRefusal) -> FailureCode {
+    match refusal {
+        HtlcRefusal::UnknownChannel => FailureCode::UNKNOWN_NEXT_PEER,
+        HtlcRefusal::StepLimit | HtlcRefusal::SlowSteps | HtlcRefusal::AdmissionTimeout => {
+            FailureCode::TEMPORARY_NODE_FAILURE
         }
-        Message::UpdateFailMalformedHtlc(fail) => {
-            let code = fail.failure_code.to_be_bytes();
-            Some((fail.id, [&code[..], &fail.sha256_of_onion].concat()))
-        }
-        _ => None,
+        _ if refusal.get_scope() == RefusalScope::Outage => FailureCode::TEMPORARY_NODE_FAILURE,
+        _ => FailureCode::TEMPORARY_CHANNEL_FAILURE,
     }
 }

@@ -52,9 +52,14 @@ impl FeePolicies {
         amount_msat: u64,
         fee_msat: u64,
     ) -> bool {
+        u128::from(fee_msat) >= self.get_policy(channel_id).compute_fee_msat(amount_msat)
+    }
+
+    /// Returns the policy for forwards that leave through `channel_id`.
+    pub(crate) fn get_policy(&self, channel_id: ChannelId) -> FeePolicy {
         let policies = self.policies.read();
         let policy = policies.get(&Some(channel_id)).or(policies.get(&None));
-        policy.is_none_or(|policy| u128::from(fee_msat) >= policy.compute_fee_msat(amount_msat))
+        policy.copied().unwrap_or_default()
     }
 
     pub(crate) fn apply_record(&self, record: &Record) {

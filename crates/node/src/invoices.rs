@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::wire::{Failure, FinalPayload};
 use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_client::{ClientError, PaymentHost, PaymentVerdict};
 use lnquorum_protocol::ledger::LedgerView;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::channel::Outcome;
 use crate::data_log::replay::Entry as LogEntry;
 use crate::data_log::{append_record, check_capacity, update_memory};
-use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
+use crate::failure_reason::{FailureReason, MPP_TIMEOUT, TEMPORARY_NODE_FAILURE};
 use crate::node::Node;
 use crate::payment_store::Record;
 
@@ -202,6 +203,10 @@ impl Invoices {
         cancelled.count()
     }
 
+    pub fn contains_hash(&self, payment_hash: &[u8; 32]) -> bool {
+        self.entries.lock().contains_key(payment_hash)
+    }
+
     fn is_recorded(&self, payment_hash: &[u8; 32]) -> bool {
         (self.entries.lock().get(payment_hash)).is_some_and(|entry| entry.is_recorded)
     }
@@ -323,8 +328,13 @@ fn spawn_settlement(node: &Arc<Node>, entry: &Entry) {
 }
 
 /// Fulfills the irrevocable incoming `htlc` of the channel with `state` once its invoice has the
-/// whole amount, or fails it.
-pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
+/// whole amount, or fails it. `payload` is `None` if the onion was lost with a disk, or precedes format 6.
+pub(crate) fn receive_part(
+    node: &Arc<Node>,
+    state: &SlotState,
+    htlc: &Htlc,
+    payload: Option<&FinalPayload>,
+) {
     let source = Source {
         slot: state.slot,
         htlc_id: htlc.id,
@@ -334,7 +344,7 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
         fail_part(
             node,
             source,
-            &build_incorrect_payment_reason(htlc.amount_msat, height),
+            &Failure::for_incorrect_payment(htlc.amount_msat, height),
         );
     };
     let mut entries = node.invoices.entries.lock();
@@ -355,10 +365,13 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
                 fail_part(node, part, &MPP_TIMEOUT);
             }
             let amounts_msat = parts.iter().map(|&(_, amount_msat)| amount_msat);
-            let total_msat = amounts_msat.fold(htlc.amount_msat, u64::saturating_add);
+            let part_msat = payload.map_or(htlc.amount_msat, |payload| payload.amount_msat);
+            let total_msat = amounts_msat.fold(part_msat, u64::saturating_add);
+            let promised_msat = (payload.and_then(|payload| payload.payment_data))
+                .map_or(0, |data| data.total_msat);
             let max_total_msat = entry.amount_msat.saturating_mul(MAX_OVERPAYMENT_FACTOR);
             if parts.len() >= MAX_RECEIPT_PART_COUNT
-                || (entry.amount_msat > 0 && total_msat > max_total_msat)
+                || (entry.amount_msat > 0 && total_msat.max(promised_msat) > max_total_msat)
             {
                 return reject_part();
             }
@@ -368,8 +381,8 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
             {
                 return refuse_part(node, source, &TEMPORARY_NODE_FAILURE);
             }
-            parts.push((source, htlc.amount_msat));
-            if total_msat < entry.amount_msat {
+            parts.push((source, part_msat));
+            if total_msat < entry.amount_msat.max(promised_msat) {
                 tokio::spawn(expire_part(node.clone(), htlc.payment_hash, source));
                 return;
             }
@@ -567,11 +580,11 @@ fn is_near_expiry(node: &Node, htlc: &Htlc, height: u32) -> bool {
 
 /// Fails the HTLC `source` with `reason`, unless its expiry is too near, for which BOLT 4 requires
 /// `incorrect_or_unknown_payment_details`.
-fn refuse_part(node: &Arc<Node>, source: Source, reason: &[u8]) {
+fn refuse_part(node: &Arc<Node>, source: Source, reason: &Failure) {
     let height = get_height(node);
     let reason = match node.client.find_part(source) {
         Some(live) if is_near_expiry(node, &live.htlc, height) => {
-            &build_incorrect_payment_reason(live.htlc.amount_msat, height)
+            &Failure::for_incorrect_payment(live.htlc.amount_msat, height)
         }
         _ => reason,
     };
@@ -579,8 +592,8 @@ fn refuse_part(node: &Arc<Node>, source: Source, reason: &[u8]) {
 }
 
 /// Fails the HTLC `source` once it has no hold, unless it is paid by then.
-fn fail_part(node: &Arc<Node>, source: Source, reason: &[u8]) {
-    let reason = reason.to_vec();
+fn fail_part(node: &Arc<Node>, source: Source, reason: &Failure) {
+    let reason = FailureReason::Plain(reason.clone());
     let send_failure = move |node: &Node| {
         node.set_failure_reason(source, reason);
         node.send_outcome(source, Outcome::Released(Evidence::Certified));

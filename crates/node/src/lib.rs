@@ -28,6 +28,7 @@ mod peer;
 mod peer_addresses;
 mod recorded_preimages;
 mod registry;
+mod replay_log;
 mod reservations;
 mod resumption;
 mod rotation;

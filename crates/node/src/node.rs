@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bitcoin::constants::ChainHash;
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, HtlcRefusal, PaymentReceiver};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::OnChain;
@@ -17,6 +18,7 @@ use crate::channel::{Input, Outcome};
 use crate::close_requests::CloseRequests;
 use crate::control::Event;
 use crate::data_log::DataLogKeeper;
+use crate::failure_reason::FailureReason;
 use crate::fee_policy::FeePolicies;
 use crate::funding::Fundings;
 use crate::invoices::Invoices;
@@ -25,6 +27,7 @@ use crate::payment_history::PaymentHistory;
 use crate::payments::Payments;
 use crate::peer_addresses::PeerAddresses;
 use crate::registry::Registry;
+use crate::replay_log::ReplayLog;
 use crate::reservations::Reservations;
 use crate::rotation::UpdateGate;
 
@@ -39,7 +42,9 @@ pub(crate) struct Node {
     pub follower: Follower,
     pub onchain: OnChain,
     pub limits: NodeLimits,
+    pub node_key: NodeKey,
     pub registry: Registry,
+    pub replay_log: ReplayLog,
     pub reservations: Reservations,
     pub fundings: Fundings,
     pub invoices: Invoices,
@@ -135,7 +140,7 @@ impl Node {
     }
 
     /// Sets the `reason` that is sent if the incoming HTLC `source` is failed.
-    pub fn set_failure_reason(&self, source: Source, reason: Vec<u8>) {
+    pub fn set_failure_reason(&self, source: Source, reason: FailureReason) {
         if let Some(incoming) = self.registry.find_by_slot(source.slot) {
             incoming.set_failure_reason(source.htlc_id, reason);
         }
@@ -147,12 +152,12 @@ impl Node {
         slot: Slot,
         ticket: Ticket,
         backing: Backing,
-        reason: Vec<u8>,
+        reason: FailureReason,
     ) {
         match backing {
             Backing::Forward(source) => self.set_failure_reason(source, reason),
             Backing::Payment | Backing::DailyLimit => {
-                self.payments.record_failure_reason(slot, ticket, &reason)
+                self.payments.record_failure_reason(slot, ticket, reason)
             }
             Backing::Probe => {}
         }

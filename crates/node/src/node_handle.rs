@@ -28,6 +28,7 @@ use crate::peer::PeerServer;
 use crate::peer_addresses::{AddressBook, store_peer_addresses};
 use crate::recorded_preimages::restore_recorded_preimages;
 use crate::registry::Registry;
+use crate::replay_log::prune_replay_log;
 use crate::reservations::Reservations;
 use crate::resumption::spawn_resumption;
 use crate::rotation::UpdateGate;
@@ -72,7 +73,9 @@ impl NodeHandle {
             client: parts.client,
             follower: parts.follower,
             onchain,
+            node_key: parts.node_key.clone(),
             registry: Registry::default(),
+            replay_log: parts.records.replay_log,
             reservations: Reservations::new(&parts.limits),
             fundings: Fundings::default(),
             invoices: parts.records.invoices,
@@ -116,6 +119,7 @@ impl NodeHandle {
             tokio::spawn(restore_recorded_preimages(node.clone()));
             tokio::spawn(receive_payments(node.clone()));
             tokio::spawn(resolve_stalled_routes(node.clone()));
+            tokio::spawn(prune_replay_log(node.clone()));
             tokio::spawn(warm_channels(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));
             tokio::spawn(monitor::follow_close_requests(node.clone()));

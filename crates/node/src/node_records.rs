@@ -11,8 +11,9 @@ use crate::invoices::Invoices;
 use crate::payment_history::PaymentHistory;
 use crate::payment_store::PaymentStore;
 use crate::peer_addresses::PeerAddresses;
+use crate::replay_log::ReplayLog;
 
-/// The invoices, payments, fees, peer addresses, close requests and history of one host.
+/// The invoices, payments, fees, peer addresses, close requests, accepted onions and history of one host.
 pub struct NodeRecords {
     pub(crate) data_log: DataLogKeeper,
     pub(crate) invoices: Invoices,
@@ -20,6 +21,7 @@ pub struct NodeRecords {
     pub(crate) fee_policies: FeePolicies,
     pub(crate) peer_addresses: PeerAddresses,
     pub(crate) close_requests: CloseRequests,
+    pub(crate) replay_log: ReplayLog,
     pub(crate) accounting: Accounting,
 }
 
@@ -43,6 +45,7 @@ impl NodeRecords {
             fee_policies: FeePolicies::default(),
             peer_addresses: PeerAddresses::default(),
             close_requests: CloseRequests::new(store.clone()),
+            replay_log: ReplayLog::load(&store)?,
             accounting: Accounting::load_for_node(store, is_linked)?,
         };
         for record in &stored {

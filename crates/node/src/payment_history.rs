@@ -301,7 +301,7 @@ impl PaymentHistory {
         self.parts.lock().entry(part.get_key()).or_insert(part);
     }
 
-    /// Lists the parts without an outcome. They have no payload, so no channel offers them anew.
+    /// Lists the parts without an outcome. They have no onion, so no channel offers them anew.
     pub(crate) fn list_pending_offers(&self) -> Vec<Offer> {
         let parts = self.parts.lock();
         (parts.values())
@@ -319,7 +319,7 @@ pub(crate) fn build_record(offer: &Offer, preimage: Option<[u8; 32]>) -> Payment
     }
 }
 
-/// Returns the offer of `record`. It has no payload, so no channel offers it anew.
+/// Returns the offer of `record`. It has no onion, so no channel offers it anew.
 pub(crate) fn build_resumed_offer(record: PaymentRecord) -> Offer {
     Offer {
         route: record.route,
@@ -328,7 +328,7 @@ pub(crate) fn build_resumed_offer(record: PaymentRecord) -> Offer {
             false => Backing::DailyLimit,
         },
         payment_hash: record.payment_hash,
-        payload: None,
+        onion: None,
     }
 }
 
@@ -417,7 +417,7 @@ mod tests {
             },
             backing: Backing::DailyLimit,
             payment_hash: [1; 32],
-            payload: None,
+            onion: None,
         };
         open().record_offer(&build_offer(0)).await?;
         assert_eq!(find_refusal(&[], true), Some(RepeatedPayment::InFlight));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lnquorum_channel::wire::{FailureDecoder, FinalPayload, OnionPacket};
 use lnquorum_client::HtlcRefusal;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
@@ -20,6 +21,7 @@ use tokio::time::timeout;
 
 use crate::channel::{ChannelHandle, Input, Offer, Outcome};
 use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
+use crate::failure_reason::FailureReason;
 use crate::node::{Node, check_offer_expiry};
 use crate::payment_history::{RepeatedPayment, build_record, build_resumed_offer};
 use crate::payment_records::{
@@ -41,6 +43,8 @@ pub(crate) struct Payments {
     early_outcomes: Mutex<HashMap<(Slot, Ticket), Outcome>>,
     /// The error message for each part with a waiter that the devices or the peer have refused.
     refusals: Mutex<HashMap<(Slot, Ticket), String>>,
+    /// The decoder of each part that this process has offered and that has not ended.
+    decoders: Mutex<HashMap<(Slot, Ticket), FailureDecoder>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
     pub table_lock: tokio::sync::Mutex<()>,
     /// Whether the parts from before the start are registered.
@@ -56,10 +60,15 @@ impl Payments {
         self.insert_refusal(slot, ticket, message);
     }
 
-    /// Keeps the failure code in the peer's `reason` likewise.
-    pub fn record_failure_reason(&self, slot: Slot, ticket: Ticket, reason: &[u8]) {
-        if let Some(code) = reason.first_chunk::<2>().map(hex::encode) {
-            let message = format!("the parts were failed by the peer, the last with code 0x{code}");
+    /// Keeps the failure in the peer's `reason` likewise.
+    pub fn record_failure_reason(&self, slot: Slot, ticket: Ticket, reason: FailureReason) {
+        let failure = match reason {
+            FailureReason::Plain(failure) => Some(failure),
+            FailureReason::Encrypted(reason) => (self.decoders.lock().get(&(slot, ticket)))
+                .and_then(|decoder| Some(decoder.decode_failure(&reason)?.1)),
+        };
+        if let Some(failure) = failure {
+            let message = format!("the parts were failed by the peer, the last with {failure}");
             self.insert_refusal(slot, ticket, message);
         }
     }
@@ -368,7 +377,7 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
                     },
                     backing,
                     payment_hash: live.htlc.payment_hash,
-                    payload: None,
+                    onion: None,
                 });
             }
         }
@@ -400,7 +409,7 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
                 route,
                 backing: Backing::Payment,
                 payment_hash: entry.payment.payment_hash,
-                payload: None,
+                onion: None,
             });
         }
     }
@@ -549,18 +558,28 @@ async fn send_part(
     let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
     let cltv_expiry = height + PAYMENT_EXPIRY_BLOCKS;
     check_offer_expiry(node, cltv_expiry).map_err(build_error)?;
+    let payment_hash = request.payment_hash;
+    let payload = FinalPayload::new(
+        amount_msat,
+        cltv_expiry,
+        request.payload,
+        request.amount_msat,
+    );
+    let session_key = node.client.generate_randomness();
+    let (onion, decoder) =
+        OnionPacket::build_direct(&session_key, &request.peer_id, payload, &payment_hash)
+            .map_err(|error| ControlError::Refused(error.to_string()))?;
     let route = Route {
         slot: channel.slot,
         ticket: channel.allocate_ticket().map_err(build_error)?,
         amount_msat,
         cltv_expiry,
     };
-    let payment_hash = request.payment_hash;
     let mut offer = Offer {
         route,
         backing,
         payment_hash,
-        payload: Some(request.payload),
+        onion: Some(onion),
     };
     if let Err(error) = node.payment_history.record_offer(&offer).await {
         channel.drop_ticket(route.ticket);
@@ -581,7 +600,7 @@ async fn send_part(
     let result = submit_table_step(node, operations).await;
     drop(guard);
     if let Err(error) = result {
-        // The step can still be certified, but no process offers a part without its payload.
+        // The step can still be certified, but no process offers a part without its onion.
         let outcome = Outcome::Released(Evidence::Certified);
         node.payment_history.record_outcome(&offer, outcome).await;
         channel.drop_ticket(route.ticket);
@@ -590,9 +609,13 @@ async fn send_part(
     // No voter checks the record, and a rotation can void a certificate that only this process has.
     if let Err(error) = node.client.store_state_on_quorum(PAYMENT_SLOT).await {
         tracing::warn!(route.slot, %error, "cancelling a part whose record the voters may lack");
-        offer.payload = None;
+        offer.onion = None;
     }
-    finish_part(node, channel, offer, node.payments.register_waiter(&route)).await
+    let key = (route.slot, route.ticket);
+    node.payments.decoders.lock().insert(key, decoder);
+    let result = finish_part(node, channel, offer, node.payments.register_waiter(&route)).await;
+    node.payments.decoders.lock().remove(&key);
+    result
 }
 
 /// Hands `offer` to its channel, waits for the outcome, and certifies that.

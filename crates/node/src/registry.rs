@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::wire::{ChannelId, ShortChannelId};
 use lnquorum_protocol::{Slot, SlotState};
 use parking_lot::{Mutex, RwLock};
 
@@ -23,6 +23,7 @@ pub(crate) struct Registry {
 struct Channels {
     by_slot: BTreeMap<Slot, Arc<ChannelHandle>>,
     by_id: HashMap<ChannelId, Arc<ChannelHandle>>,
+    by_alias: HashMap<ShortChannelId, Arc<ChannelHandle>>,
     by_peer: HashMap<PeerId, Vec<Arc<ChannelHandle>>>,
 }
 
@@ -43,6 +44,7 @@ impl Registry {
         let mut channels = self.channels.write();
         channels.by_slot.insert(handle.slot, handle.clone());
         channels.by_id.insert(handle.id, handle.clone());
+        channels.by_alias.insert(handle.alias, handle.clone());
         channels
             .by_peer
             .entry(handle.setup.peer_id)
@@ -55,6 +57,7 @@ impl Registry {
         let mut channels = self.channels.write();
         channels.by_slot.remove(&handle.slot);
         channels.by_id.remove(&handle.id);
+        channels.by_alias.remove(&handle.alias);
         if let Some(handles) = channels.by_peer.get_mut(&handle.setup.peer_id) {
             handles.retain(|other| other.slot != handle.slot);
         }
@@ -66,6 +69,10 @@ impl Registry {
 
     pub fn find_by_id(&self, channel_id: &ChannelId) -> Option<Arc<ChannelHandle>> {
         self.channels.read().by_id.get(channel_id).cloned()
+    }
+
+    pub fn find_by_alias(&self, alias: ShortChannelId) -> Option<Arc<ChannelHandle>> {
+        self.channels.read().by_alias.get(&alias).cloned()
     }
 
     pub fn list_channels(&self) -> Vec<Arc<ChannelHandle>> {

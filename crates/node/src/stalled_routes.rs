@@ -150,7 +150,7 @@ pub(crate) fn cancel_ticket(node: &Node, slot: Slot, live: &LiveHtlc, route: Rou
                 htlc_id: live.htlc.id,
             }),
             payment_hash: live.htlc.payment_hash,
-            payload: None,
+            onion: None,
         })));
     }
 }

@@ -13,7 +13,7 @@ use lnquorum_setup::{MANIFEST_FILE, ManifestFile};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::channel::note::{Instruction, Note};
+use crate::channel::note::{Note, PlainInstruction};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-1");
 /// The amount of the invoice and of each forward.
@@ -75,14 +75,16 @@ async fn log_has_the_states_free_slots_and_notes() {
             let channel = state.channel.as_ref().unwrap();
             assert_eq!(channel.local_balance_msat, expected["balance_msat"]);
             assert_eq!(channel.history.count, expected["secret_count"]);
-            assert_eq!(note.payloads.len(), 1);
+            assert_eq!(note.plain.payloads.len(), 1);
         }
     }
-    let mut instructions = notes.values().flat_map(|note| note.instructions.values());
+    let mut instructions = notes
+        .values()
+        .flat_map(|note| note.plain.instructions.values());
     assert!(instructions.any(|instruction| {
         matches!(
             instruction,
-            Instruction::Forward {
+            PlainInstruction::Forward {
                 amount_msat: AMOUNT_MSAT,
                 ..
             }

@@ -9,7 +9,6 @@ import struct
 from multi_part_harness import send_first_parts
 from node_harness import run_scenario
 from receipt_harness import insert_ledger_proxy
-from wire_channel import UPDATE_FAIL
 from wire_htlcs import process_messages
 
 AMOUNT_MSAT, EXPIRY_BLOCKS, MINED_BLOCK_COUNT = 10_000_000, 22, 3
@@ -29,7 +28,7 @@ def check_failure(cluster, is_control):
         process_messages(channel, 2)
         cluster.call_ledger("simmine", MINED_BLOCK_COUNT)
         ledger_proxy.gate = None
-    reason = channel.receive_update(UPDATE_FAIL)[42:]
+    reason = channel.receive_failure()[1]
     expected = struct.pack(">HQI", 0x400F, AMOUNT_MSAT, cluster.get_height())
     return None if reason == expected else f"expected the reason {expected.hex()}, got {reason.hex()}"
 

@@ -35,7 +35,17 @@ pub struct LoadGenerator {
     /// Forwards from which further events are expected.
     active_payment_ids: BTreeSet<u64>,
     released_count: u64,
+    /// The next timed forward, whose onion its sender builds before it is scheduled.
+    next_draw: Option<Draw>,
     commands: Vec<Command>,
+}
+
+/// The random part of a timed forward.
+#[derive(Clone, Copy)]
+struct Draw {
+    channels: (u32, u32),
+    amount_msat: u64,
+    resolution: Resolution,
 }
 
 /// One channel's HTLC slots and liquidity, as the generator has allocated them.
@@ -112,6 +122,7 @@ impl LoadGenerator {
             height: 0,
             active_payment_ids: BTreeSet::new(),
             released_count: 0,
+            next_draw: None,
             commands: Vec::new(),
         }
     }
@@ -148,27 +159,52 @@ impl LoadGenerator {
 
     /// Starts the timed forward that was scheduled at `scheduled_at`, if any channel is open.
     pub fn start_forward(&mut self, scheduled_at: Timestamp) {
-        let Some((first, second)) = self.distribution.draw_pair(&mut self.rng) else {
+        let Some(draw) = self.next_draw.take().or_else(|| self.draw_forward()) else {
             return;
         };
-        let get_imbalance = |channel: u32| self.channels[channel as usize].get_imbalance();
-        let channels = if get_imbalance(first) >= get_imbalance(second) {
-            (first, second)
-        } else {
-            (second, first)
-        };
-        let is_failed = self.rng.random_bool(self.traffic.failed_forward_fraction);
-        let resolution = if is_failed {
-            Resolution::Fail
-        } else {
-            Resolution::Fulfill
-        };
-        let amount_msat = draw_amount_sat(&self.traffic, &mut self.rng) * 1000;
-        let payment_id = self.record_forward(Some(scheduled_at), channels, amount_msat, resolution);
+        let channels = self.select_direction(draw.channels);
+        let payment_id = self.record_forward(
+            Some(scheduled_at),
+            channels,
+            draw.amount_msat,
+            draw.resolution,
+        );
         self.shift_surplus(payment_id, 1);
         self.admit_forward(payment_id);
-        self.free_slots(first);
-        self.free_slots(second);
+        self.free_slots(draw.channels.0);
+        self.free_slots(draw.channels.1);
+        self.next_draw = self.draw_forward();
+        if let Some(draw) = self.next_draw {
+            let (incoming, outgoing) = self.select_direction(draw.channels);
+            let payment =
+                self.build_payment(payment_id + 1, outgoing, draw.amount_msat, draw.resolution);
+            self.commands.push(Command::Channel {
+                channel_id: self.channels[incoming as usize].id,
+                action: ChannelAction::PrepareOnion(payment),
+            });
+        }
+    }
+
+    fn draw_forward(&mut self) -> Option<Draw> {
+        let channels = self.distribution.draw_pair(&mut self.rng)?;
+        let resolution = match self.rng.random_bool(self.traffic.failed_forward_fraction) {
+            true => Resolution::Fail,
+            false => Resolution::Fulfill,
+        };
+        Some(Draw {
+            channels,
+            amount_msat: draw_amount_sat(&self.traffic, &mut self.rng) * 1000,
+            resolution,
+        })
+    }
+
+    /// Returns the incoming and the outgoing channel.
+    fn select_direction(&self, (first, second): (u32, u32)) -> (u32, u32) {
+        let get_imbalance = |channel: u32| self.channels[channel as usize].get_imbalance();
+        match get_imbalance(first) >= get_imbalance(second) {
+            true => (first, second),
+            false => (second, first),
+        }
     }
 
     /// Starts an untimed forward that the receiving peer holds.
@@ -268,6 +304,7 @@ impl LoadGenerator {
         } = &mut self.history;
         let is_open = |channel: u32| !histories[channel as usize].is_closed;
         self.distribution.restrict_channels(is_open);
+        self.next_draw = None;
         for load in &mut self.channels {
             load.waiting_payment_ids.retain(|payment_id| {
                 let forward = &mut forwards[*payment_id as usize];
@@ -395,22 +432,38 @@ impl LoadGenerator {
         };
         allocate(&mut self.channels[incoming].incoming);
         allocate(&mut self.channels[outgoing].outgoing);
-        let cltv_expiry = self.height + EXPIRY_DELTA_BLOCKS;
+        let payment = self.build_payment(
+            payment_id,
+            forward.outgoing_channel,
+            forward.amount_msat,
+            forward.resolution,
+        );
         self.commands.push(Command::Channel {
             channel_id: self.channels[incoming].id,
-            action: ChannelAction::AddHtlc(Payment {
-                payment_id,
-                payment_hash: None,
-                amount_msat: forward.amount_msat,
-                cltv_expiry: cltv_expiry + EXPIRY_GAP_BLOCKS,
-                forward: Some(Forward {
-                    channel_id: self.channels[outgoing].id,
-                    amount_msat: forward.amount_msat,
-                    cltv_expiry,
-                    resolution: forward.resolution,
-                }),
-            }),
+            action: ChannelAction::AddHtlc(payment),
         });
+    }
+
+    fn build_payment(
+        &self,
+        payment_id: u64,
+        outgoing: u32,
+        amount_msat: u64,
+        resolution: Resolution,
+    ) -> Payment {
+        let cltv_expiry = self.height + EXPIRY_DELTA_BLOCKS;
+        Payment {
+            payment_id,
+            payment_hash: None,
+            amount_msat,
+            cltv_expiry: cltv_expiry + EXPIRY_GAP_BLOCKS,
+            forward: Some(Forward {
+                channel_id: self.channels[outgoing as usize].id,
+                amount_msat,
+                cltv_expiry,
+                resolution,
+            }),
+        }
     }
 
     fn release_capacity(&mut self, payment_id: u64) {
@@ -497,7 +550,16 @@ mod tests {
 
     /// Carries out the commands as a faultless node would, and returns how many there were.
     fn run_commands(generator: &mut LoadGenerator) -> usize {
-        let commands = generator.take_commands();
+        let mut commands = generator.take_commands();
+        commands.retain(|command| {
+            !matches!(
+                command,
+                Command::Channel {
+                    action: ChannelAction::PrepareOnion(_),
+                    ..
+                }
+            )
+        });
         for command in &commands {
             let Command::Channel { action, .. } = command else {
                 panic!("{command:?}")

@@ -222,6 +222,7 @@ impl Session {
         match kind {
             EventKind::Connected => drop(self.connected_peers.insert(peer_index)),
             EventKind::Disconnected => drop(self.connected_peers.remove(&peer_index)),
+            EventKind::ChannelCreated(..) => {}
             EventKind::Listening(result) => drop(self.peer_addresses.insert(peer_index, result)),
             EventKind::OpenFailed { request_id, reason } => {
                 self.failed_openings.push((request_id, reason))

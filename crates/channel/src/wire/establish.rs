@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, ScriptBuf, Txid, constants::ChainHash};
 use lnquorum_crypto::Point;
 
 use super::{
-    ChannelId, Features, PartialSignatureWithNonce, PublicNonceBytes, WireError,
+    ChannelId, Features, PartialSignatureWithNonce, PublicNonceBytes, ShortChannelId, WireError,
     encoding::{Field, Remainder, ZeroSignature},
     tlv::{TlvStream, write_optional, write_required},
 };
@@ -65,6 +65,8 @@ pub struct FundingSigned {
 pub struct ChannelReady {
     pub channel_id: ChannelId,
     pub second_per_commitment_point: Point,
+    /// The id under which the sender forwards over this channel.
+    pub alias: Option<ShortChannelId>,
     pub next_local_nonce: PublicNonceBytes,
 }
 
@@ -149,7 +151,7 @@ impl Field for AcceptChannel {
 
 impl_message_field!(FundingCreated { temporary_channel_id, funding_txid, funding_output_index + ZeroSignature }, 2 => required signature);
 impl_message_field!(FundingSigned { channel_id + ZeroSignature }, 2 => required signature);
-impl_message_field!(ChannelReady { channel_id, second_per_commitment_point }, 4 => required next_local_nonce);
+impl_message_field!(ChannelReady { channel_id, second_per_commitment_point }, 1 => optional alias, 4 => required next_local_nonce);
 
 /// Both opening messages have one `u32` inside their limits: the feerate or the minimum depth.
 fn write_config(config: &PartyConfig, embedded_field: u32, output: &mut Vec<u8>) {

@@ -5,6 +5,7 @@ use crate::CommitmentFormat;
 
 const LARGE_CHANNEL: usize = 18;
 const SHUTDOWN_ANYSEGWIT: usize = 26;
+const SCID_ALIAS: usize = 46;
 const SIMPLE_CLOSE: usize = 60;
 const SIMPLE_TAPROOT: usize = 80;
 const TAPROOT_ZERO_FEE: usize = 82;
@@ -16,11 +17,12 @@ const INDEPENDENT_SECRETS: usize = 266;
 const ASSUMED_FEATURES: [usize; 5] = [0, 8, 12, 14, 44];
 
 /// The even bits of the other features that this crate's users implement:
-/// `option_anchors` and the six above.
-const OPTIONAL_FEATURES: [usize; 7] = [
+/// `option_anchors` and the seven above.
+const OPTIONAL_FEATURES: [usize; 8] = [
     LARGE_CHANNEL,
     22,
     SHUTDOWN_ANYSEGWIT,
+    SCID_ALIAS,
     SIMPLE_CLOSE,
     SIMPLE_TAPROOT,
     TAPROOT_ZERO_FEE,
@@ -57,10 +59,12 @@ impl Features {
         Self::from_bits([get_format_bit(format), INDEPENDENT_SECRETS])
     }
 
-    /// Returns the format of this `channel_type`, if it is a supported one.
+    /// Returns the format of this `channel_type`, if it is a supported one. It may also have
+    /// `option_scid_alias`, which only forbids forwards by the real short channel id.
     pub fn parse_channel_type(&self) -> Option<CommitmentFormat> {
+        let base_type = Self::from_bits(self.iterate_bits().filter(|bit| *bit != SCID_ALIAS));
         (CommitmentFormat::ALL.into_iter())
-            .find(|format| *self == Self::build_channel_type(*format))
+            .find(|format| base_type == Self::build_channel_type(*format))
     }
 
     /// Returns these features without the unknown ones, which can take 64 kB.
@@ -92,6 +96,11 @@ impl Features {
     /// Returns whether a peer with these `init` features can use the channel type of `format`.
     pub fn supports_channel_type(&self, format: CommitmentFormat) -> bool {
         self.has_feature(get_format_bit(format)) && self.has_bit(INDEPENDENT_SECRETS + 1)
+    }
+
+    /// Returns whether a peer with these `init` features has `option_scid_alias`.
+    pub fn supports_aliases(&self) -> bool {
+        self.has_feature(SCID_ALIAS)
     }
 
     /// Returns the largest channel that a peer with these `init` features accepts.

@@ -15,7 +15,6 @@ mod control;
 mod encoding;
 mod establish;
 mod features;
-mod next_hop;
 mod noise;
 mod nonce;
 mod onion;
@@ -33,12 +32,11 @@ pub use control::{ErrorMessage, Init, Ping, Pong, Warning};
 pub use establish::{AcceptChannel, ChannelReady, FundingCreated, FundingSigned, OpenChannel};
 pub use features::Features;
 pub use message::{MAX_MESSAGE_SIZE, Message};
-pub use next_hop::NextHop;
 pub use noise::{HandshakeError, NodeKey, Session};
 pub use nonce::{NextLocalNonces, PartialSignatureWithNonce, PublicNonceBytes};
 pub use onion::{
     EphemeralKey, Failure, FailureCode, FailureDecoder, FailureKey, FinalPayload, ForwardPayload,
-    HopPayload, ONION_SIZE, OnionError, OnionHop, OnionPacket, PaymentData, PeeledOnion,
+    HopPayload, ONION_SIZE, OnionError, OnionHop, OnionPacket, PaymentData, PeelError, PeeledOnion,
 };
 pub use short_channel_id::{ParseShortChannelIdError, ShortChannelId};
 pub use update::{

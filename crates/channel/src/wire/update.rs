@@ -101,15 +101,6 @@ impl UpdateAddHtlc {
     }
 }
 
-impl UpdateFailMalformedHtlc {
-    /// BOLT 4's flag, which every `failure_code` in this message must have.
-    pub const BADONION: u16 = 0x8000;
-    /// BOLT 4's `invalid_onion_version`, for a packet that is not a next hop.
-    pub const INVALID_ONION_VERSION: u16 = Self::BADONION | 0x4000 | 4;
-    /// BOLT 4's `invalid_onion_blinding`, for every failure of an HTLC with a `path_key`.
-    pub const INVALID_ONION_BLINDING: u16 = Self::BADONION | 0x4000 | 24;
-}
-
 impl_message_field!(UpdateAddHtlc {
     channel_id,
     id,

@@ -126,12 +126,11 @@ fn damaged_packet_is_malformed() {
         let mut bytes = *packet.as_bytes();
         bytes[index] ^= 0x80;
         let damaged = OnionPacket::from_bytes(&bytes);
-        let failure = damaged.peel(&build_key(0), &PAYMENT_HASH).unwrap_err();
-        assert_eq!(failure.code, expected_code);
-        assert_eq!(failure.get_onion_hash(), Some(damaged.compute_hash()));
+        let result = damaged.peel(&build_key(0), &PAYMENT_HASH);
+        assert_eq!(result, Err(PeelError::Malformed(expected_code)));
     }
-    let failure = packet.peel(&build_key(0), &[0; 32]).unwrap_err();
-    assert_eq!(failure.code, FailureCode::INVALID_ONION_HMAC);
+    let expected = PeelError::Malformed(FailureCode::INVALID_ONION_HMAC);
+    assert_eq!(packet.peel(&build_key(0), &[0; 32]), Err(expected));
 }
 
 #[test]
@@ -146,14 +145,17 @@ fn invalid_payload_names_its_record() {
         ("0a02010104050100000000", "4016040000"),
         ("06040101020101", "4016020000"),
         ("080201010401011400", "4016140000"),
-        ("020c00", "c018"),
+        ("020c00", "c018HASH"),
     ] {
         let node_id = build_key(0).get_node_id();
         let hops = [(node_id, hex::decode(payload).unwrap()), (node_id, vec![0])];
         let (packet, _) =
             OnionPacket::build_from_payloads(&SESSION_KEY, hops, &PAYMENT_HASH).unwrap();
-        let failure = packet.peel(&build_key(0), &PAYMENT_HASH).unwrap_err();
-        assert_eq!(hex::encode(failure.encode()), expected_message, "{payload}");
+        let Err(PeelError::Payload(failure)) = packet.peel(&build_key(0), &PAYMENT_HASH) else {
+            panic!("expected a failure for {payload}");
+        };
+        let expected = expected_message.replace("HASH", &hex::encode(packet.compute_hash()));
+        assert_eq!(hex::encode(failure.encode()), expected, "{payload}");
     }
 }
 
@@ -198,9 +200,9 @@ proptest! {
 }
 
 #[test]
-#[ignore = "needs BOLT04_DIRECTORY: the directory bolt04 of the BOLTs' repository"]
-fn public_vectors_pass() {
-    let directory = std::path::PathBuf::from(std::env::var_os("BOLT04_DIRECTORY").unwrap());
+#[ignore = "needs LNQUORUM_BOLT4_DIRECTORY: the directory bolt04 of the BOLTs' repository"]
+fn bolt_4_vectors_pass() {
+    let directory = std::path::PathBuf::from(std::env::var_os("LNQUORUM_BOLT4_DIRECTORY").unwrap());
     let [vector, error_vector] = ["onion-test.json", "onion-error-test.json"].map(|name| {
         serde_json::from_slice::<Value>(&std::fs::read(directory.join(name)).unwrap()).unwrap()
     });

@@ -24,7 +24,7 @@ fn list_examples() -> Vec<(Message, Vec<u8>)> {
     let script = ScriptBuf::from_bytes(vec![0x51, 0x52]);
     let next_local_nonces = NextLocalNonces::new(txid, NONCE);
     let (channel_type, next_local_nonce) = (Some(Features::build_channel_type(CommitmentFormat::Anchors)), Some(NONCE));
-    let next_hop = NextHop::Forward { channel_id, amount_msat: 9, cltv_expiry: 8, payload: [0x77; 32] };
+    let onion = OnionPacket::from_bytes(&[9; ONION_SIZE]);
 
     let [id, hash, share, nonce, zeros] = [("c1", 32), ("77", 32), ("55", 32), ("a0", 66), ("00", 64)].map(|(byte, count)| byte.repeat(count));
     let (chain, point_hex) = (hex::encode(ChainHash::REGTEST.to_bytes()), point.0.to_string());
@@ -52,7 +52,7 @@ fn list_examples() -> Vec<(Message, Vec<u8>)> {
         (FundingCreated { temporary_channel_id: channel_id, funding_txid: txid, funding_output_index: 1, signature: SIGNATURE }.into(),
             format!("0022 {id} {hash} 0001 {zeros} 0262{share}{nonce}")),
         (FundingSigned { channel_id, signature: SIGNATURE }.into(), format!("0023 {id} {zeros} 0262{share}{nonce}")),
-        (ChannelReady { channel_id, second_per_commitment_point: point, next_local_nonce: NONCE }.into(), format!("0024 {id} {point_hex} 0442{nonce}")),
+        (ChannelReady { channel_id, second_per_commitment_point: point, alias: Some(ShortChannelId(5)), next_local_nonce: NONCE }.into(), format!("0024 {id} {point_hex} 0108 0000000000000005 0442{nonce}")),
         (Shutdown { channel_id, script_pubkey: script.clone(), closee_nonce: NONCE }.into(), format!("0026 {id} 00025152 0842{nonce}")),
         (ClosingComplete {
             channel_id, closer_script: script.clone(), closee_script: ScriptBuf::new(), fee_sat: 3, lock_time: 4,
@@ -62,8 +62,8 @@ fn list_examples() -> Vec<(Message, Vec<u8>)> {
             channel_id, closer_script: script, closee_script: ScriptBuf::new(), fee_sat: 3, lock_time: 4,
             variant: ClosingVariant::CloseeOnly, partial_signature: [0x55; 32], next_closee_nonce: Some(NONCE),
         }.into(), format!("0029 {closing_fields} 0620{share} 1642{nonce}")),
-        (UpdateAddHtlc { channel_id, id: 1, amount_msat: 2, payment_hash: [0x77; 32], cltv_expiry: 3, onion: next_hop.into(), path_key: None }.into(),
-            format!("0080 {id} 0000000000000001 0000000000000002 {hash} 00000003 80{id}000000000000000900000008{hash}{}", "00".repeat(1366 - 77))),
+        (UpdateAddHtlc { channel_id, id: 1, amount_msat: 2, payment_hash: [0x77; 32], cltv_expiry: 3, onion, path_key: None }.into(),
+            format!("0080 {id} 0000000000000001 0000000000000002 {hash} 00000003 {}", "09".repeat(1366))),
         (UpdateFulfillHtlc { channel_id, id: 1, payment_preimage: [0x77; 32] }.into(), format!("0082 {id} 0000000000000001 {hash}")),
         (UpdateFailHtlc { channel_id, id: 1, reason: vec![9] }.into(), format!("0083 {id} 0000000000000001 000109")),
         (CommitmentSigned { channel_id, htlc_signatures: vec![[0x55; 64]], funding_txid: Some(txid), signature: SIGNATURE }.into(),
@@ -169,7 +169,7 @@ fn invalid_fields_are_refused() {
         WireError::MissingTlv { tlv_type: 4 }
     );
     let extend_nonce = |bytes: &mut Vec<u8>| {
-        bytes[68] += 1;
+        bytes[78] += 1;
         bytes.push(0);
     };
     assert_eq!(
@@ -248,27 +248,6 @@ fn init_features_are_merged_and_checked() {
     assert_eq!(
         Features::from_bits([80, 100, 101]).find_unsupported_init_bit(),
         Some(100)
-    );
-}
-
-#[test]
-fn onion_carries_a_next_hop_or_is_malformed() {
-    let forward = NextHop::Forward {
-        channel_id: CHANNEL_ID,
-        amount_msat: 1,
-        cltv_expiry: 2,
-        payload: [3; 32],
-    };
-    for next_hop in [forward, NextHop::Final { payload: [0; 32] }] {
-        let packet = OnionPacket::from(next_hop);
-        assert_eq!(packet.parse_next_hop(), Some(next_hop));
-        let mut bytes = *packet.as_bytes();
-        bytes[ONION_SIZE - 1] = 1;
-        assert_eq!(OnionPacket::from_bytes(&bytes).parse_next_hop(), None);
-    }
-    assert_eq!(
-        OnionPacket::from_bytes(&[0; ONION_SIZE]).parse_next_hop(),
-        None
     );
 }
 

@@ -440,7 +440,9 @@ impl Console {
                 let peer_id = self.seed.derive_node_id(peer_index).0;
                 println!("peer {peer_index}: listening as {peer_id}@{address}")
             }
-            EventKind::OpenFailed { .. } | EventKind::Listening(Err(_)) => {}
+            EventKind::OpenFailed { .. }
+            | EventKind::Listening(Err(_))
+            | EventKind::ChannelCreated(..) => {}
             EventKind::Channel { channel_id, event } => {
                 let index = self.channel_ids.iter().position(|id| id == channel_id);
                 let channel = index.unwrap_or_else(|| {

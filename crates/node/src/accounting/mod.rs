@@ -46,9 +46,11 @@ const ACCOUNT_TABLE: Table = Table(16);
 const FIRST_TIP_TABLE: Table = Table(17);
 /// The slots of the channels that were funded before the history began.
 const INHERITED_TABLE: Table = Table(18);
+/// The tags of the [`crate::replay_log`]. A key is a big-endian bucket and a hash of the value, which lists tags.
+pub(crate) const ONION_TABLE: Table = Table(21);
 
 /// All of these, which a standby copies.
-pub(crate) const HISTORY_TABLES: [Table; 7] = [
+pub(crate) const HISTORY_TABLES: [Table; 8] = [
     ENTRY_TABLE,
     CHANNEL_TABLE,
     OUTPUT_TABLE,
@@ -56,6 +58,7 @@ pub(crate) const HISTORY_TABLES: [Table; 7] = [
     ACCOUNT_TABLE,
     FIRST_TIP_TABLE,
     INHERITED_TABLE,
+    ONION_TABLE,
 ];
 
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -88,7 +91,15 @@ pub struct Accounting {
 #[derive(Default)]
 struct Queue {
     writes: Vec<Write>,
+    /// By bucket. Each becomes one row.
+    onion_tags: BTreeMap<u32, Vec<u8>>,
     batch_index: u64,
+}
+
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.onion_tags.is_empty()
+    }
 }
 
 impl Accounting {
@@ -174,11 +185,25 @@ impl Accounting {
     /// Queues `writes` for one atomic commit, and returns the index of that batch.
     fn queue_writes(&self, writes: impl IntoIterator<Item = Write>) -> u64 {
         let mut queue = self.queue.lock();
-        if queue.writes.is_empty() {
+        if queue.is_empty() {
             self.wakeup.notify_one();
         }
         queue.writes.extend(writes);
         queue.batch_index
+    }
+
+    /// [`Self::queue_writes`] for one tag of [`ONION_TABLE`].
+    pub(crate) fn queue_onion_tag(&self, bucket: u32, tag: [u8; 8]) -> u64 {
+        let mut queue = self.queue.lock();
+        if queue.is_empty() {
+            self.wakeup.notify_one();
+        }
+        queue.onion_tags.entry(bucket).or_default().extend(tag);
+        queue.batch_index
+    }
+
+    pub(crate) fn queue_onion_deletions(&self, keys: Vec<Vec<u8>>) {
+        self.queue_writes(keys.into_iter().map(|key| (ONION_TABLE, key, None)));
     }
 
     /// Tells whether this host and an attached standby have committed the batch.
@@ -206,8 +231,12 @@ impl Accounting {
     async fn commit_locked_queue(&self) -> io::Result<()> {
         let (writes, batch_count) = {
             let mut queue = self.queue.lock();
-            if queue.writes.is_empty() {
+            if queue.is_empty() {
                 return Ok(());
+            }
+            for (bucket, tags) in mem::take(&mut queue.onion_tags) {
+                let key = [&bucket.to_be_bytes(), &blake3::hash(&tags).as_bytes()[..8]].concat();
+                queue.writes.push((ONION_TABLE, key, Some(tags)));
             }
             queue.batch_index += 1;
             (mem::take(&mut queue.writes), queue.batch_index)

@@ -3,12 +3,13 @@
 use bitcoin::Transaction;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter::Consensus;
+use lnquorum_channel::wire::{ForwardingTerms, ShortChannelId};
 use lnquorum_client::{Client, ClientError};
 use lnquorum_protocol::Slot;
 
 const FORMAT_VERSION: u8 = 2;
 
-/// The work that a restart must continue. Losing it delays a close, and loses no funds.
+/// The work that a restart must continue. Losing it delays a close or a route hint, and loses no funds.
 #[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Annotation {
     /// Whether the ledger has ever accepted our funding transaction.
@@ -28,6 +29,10 @@ pub(crate) struct Annotation {
     pub has_chosen_funding_feerate: bool,
     /// The feerate that the operator has chosen for a mutual close.
     pub closing_feerate_per_kw: Option<u32>,
+    /// The id under which the peer forwards over the channel.
+    pub peer_alias: Option<ShortChannelId>,
+    /// The terms of its last `channel_update`, unless that has disabled the channel.
+    pub peer_terms: Option<ForwardingTerms>,
 }
 
 impl Annotation {
@@ -51,15 +56,11 @@ impl Annotation {
 
     /// An annotation of an unknown format version counts as empty.
     pub fn decode(bytes: Option<&[u8]>) -> Self {
-        let decode_padded =
-            |body: &[u8], padding: &[u8]| borsh::from_slice(&[body, padding].concat());
         match bytes {
-            // Format 5 lacks the two fields of feerates.
-            Some([FORMAT_VERSION, body @ ..]) => (borsh::from_slice(body)
-                .or_else(|_| decode_padded(body, &[0; 2])))
-            .unwrap_or_default(),
-            // Version 1 also lacks `is_funding_impossible`.
-            Some([1, body @ ..]) => decode_padded(body, &[0; 3]).unwrap_or_default(),
+            // Earlier formats lack the last fields, and a zero byte is the default of each.
+            Some([1..=FORMAT_VERSION, body @ ..]) => {
+                Self::deserialize(&mut &[body, &[0; 8]].concat()[..]).unwrap_or_default()
+            }
             _ => Self::default(),
         }
     }

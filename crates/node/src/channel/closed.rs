@@ -149,12 +149,12 @@ impl ChannelTask {
             .unwrap_or_default();
         for input in self.handle.take_inputs() {
             match input {
-                Input::Message(connection, message, _)
+                Input::Message(connection, message, ..)
                     if matches!(*message, Message::ChannelReestablish(_)) =>
                 {
                     *unanswered_connection = Some(connection);
                 }
-                Input::Message(connection, message, _)
+                Input::Message(connection, message, ..)
                     if matches!(*message, Message::CommitmentSigned(_)) =>
                 {
                     self.send_deferred_error(&connection);
@@ -165,6 +165,7 @@ impl ChannelTask {
                 Input::Connected(_)
                 | Input::Message(..)
                 | Input::Outcome { .. }
+                | Input::TermsChanged
                 | Input::TakeOwnership => {}
             }
         }
@@ -188,9 +189,9 @@ fn allows_next_step<T>(result: Result<Result<T, ClientError>, Elapsed>) -> bool 
 
 /// Tells whether the queued `offer` fails once the close is at depth. A pending step may offer it, and
 /// the voters check the evidence only for a forward. So a payment that an earlier process may have
-/// signed, which has no payload, waits until the channel `is_resolved`.
+/// signed, which has no onion, waits until the channel `is_resolved`.
 fn is_failed_by_close(offer: &Offer, is_resolved: bool) -> bool {
-    is_resolved || offer.payload.is_some() || matches!(offer.backing, Backing::Forward(_))
+    is_resolved || offer.onion.is_some() || matches!(offer.backing, Backing::Forward(_))
 }
 
 #[cfg(test)]
@@ -205,10 +206,14 @@ mod tests {
             slot: 2,
             htlc_id: 0,
         });
-        for (backing, payload, is_failed_at_depth) in [
+        for (backing, onion, is_failed_at_depth) in [
             (Backing::Payment, None, false),
             (Backing::DailyLimit, None, false),
-            (Backing::Payment, Some([0; 32]), true),
+            (
+                Backing::Payment,
+                Some(crate::failure_reason::EMPTY_ONION.clone()),
+                true,
+            ),
             (forward, None, true),
         ] {
             let offer = Offer {
@@ -220,7 +225,7 @@ mod tests {
                 },
                 backing,
                 payment_hash: [0; 32],
-                payload,
+                onion,
             };
             assert_eq!(is_failed_by_close(&offer, false), is_failed_at_depth);
             assert!(is_failed_by_close(&offer, true));

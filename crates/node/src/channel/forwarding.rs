@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use lnquorum_channel::wire::{Failure, FailureCode, ForwardPayload};
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_client::{Client, ClientError, HtlcRefusal};
 use lnquorum_protocol::ledger::LedgerView;
@@ -21,13 +22,12 @@ use tokio::time::Instant;
 use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
+use super::terms::get_expiry_gap_blocks;
 use super::{ChannelHandle, ChannelTask, Input, Offer, Outcome, get_channel};
-use crate::failure_reason::{ForwardFailure, INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS};
+use crate::failure_reason::{FailureReason, select_failure_code};
 use crate::node::{check_offer_expiry, is_expiry_too_soon};
 use crate::stalled_routes::cancel_ticket;
 
-/// What the node adds to the devices' `min_expiry_gap_blocks`.
-const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
 /// The node's threshold for a forward that is worth claiming, relative to the devices'. Their fee
 /// estimates can be higher than its own.
 const CLAIMABLE_THRESHOLD_PERCENT: u64 = 125;
@@ -70,12 +70,39 @@ impl ChannelTask {
     /// Counts a refusal of the forward of `htlc_id`, and gives it a failure reason unless it has one.
     pub(super) fn refuse_forward(&self, htlc_id: u64, refusal: HtlcRefusal) {
         self.record_refusal(refusal);
-        self.set_first_failure(htlc_id, ForwardFailure::from_refusal(refusal));
+        self.set_first_failure(htlc_id, Failure::new(select_failure_code(refusal)));
     }
 
-    fn set_first_failure(&self, htlc_id: u64, failure: ForwardFailure) {
+    /// Adds the outgoing channel's `channel_update` to a `failure` whose code has one.
+    fn set_first_failure(&self, htlc_id: u64, mut failure: Failure) {
+        if self
+            .handle
+            .shared
+            .lock()
+            .failure_reasons
+            .contains_key(&htlc_id)
+        {
+            return;
+        }
+        if failure.code.has_update()
+            && let Some(outgoing) = self.find_outgoing_channel(htlc_id)
+        {
+            let timestamp = self.node.client.get_time_s() as u32;
+            let update = outgoing.build_update(&self.node, outgoing.alias, timestamp);
+            failure.channel_update = Some(Box::new(update));
+        }
         (self.handle.shared.lock().failure_reasons.entry(htlc_id))
-            .or_insert_with(|| failure.encode());
+            .or_insert(FailureReason::Plain(failure));
+    }
+
+    fn find_outgoing_channel(&self, htlc_id: u64) -> Option<Arc<ChannelHandle>> {
+        let registry = &self.node.registry;
+        match self.note.onions.instructions.get(&htlc_id) {
+            Some(Instruction::Forward(payload, _)) => {
+                registry.find_by_alias(payload.short_channel_id)
+            }
+            _ => registry.find_by_slot(self.routes.get(&htlc_id)?.route?.slot),
+        }
     }
 
     /// Drops the routes that a step which was not accepted has left for the peer's new HTLCs. After a
@@ -90,14 +117,19 @@ impl ChannelTask {
     }
 
     fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, HtlcRefusal> {
-        let Instruction::Forward {
-            channel_id,
+        let ForwardPayload {
+            short_channel_id,
             amount_msat,
             cltv_expiry,
-            ..
-        } = instruction
-        else {
-            return Err(HtlcRefusal::InvalidPacket);
+        } = match instruction {
+            Instruction::Forward(payload, _) => payload,
+            Instruction::Overloaded {
+                has_timed_out: true,
+            } => return Err(HtlcRefusal::AdmissionTimeout),
+            Instruction::Overloaded { .. } => return Err(HtlcRefusal::SlowSteps),
+            Instruction::Fail(_) | Instruction::Malformed { .. } => {
+                return Err(HtlcRefusal::InvalidPacket);
+            }
         };
         // A step that was not accepted has left its route behind.
         if let Some(route) = self.routes.get(&htlc.id).and_then(|entry| entry.route) {
@@ -109,50 +141,50 @@ impl ChannelTask {
         if let Some(reason) = self.node.find_htlc_overload() {
             return Err(reason);
         }
-        let min_gap_blocks = self
-            .node
-            .client
-            .get_settings()
-            .limits
-            .min_expiry_gap_blocks
-            .saturating_add(EXTRA_EXPIRY_GAP_BLOCKS);
-        let refuse = |refusal, failure| {
-            self.set_first_failure(htlc.id, failure);
+        let outgoing = (self.node.registry.find_by_alias(short_channel_id))
+            .ok_or(HtlcRefusal::UnknownChannel)?;
+        let refuse = |refusal, code, data: &[u8]| {
+            self.set_first_failure(htlc.id, Failure::with_data(code, data));
             Err(refusal)
         };
-        let incoming_msat = htlc.amount_msat;
-        let insufficient_fee = ForwardFailure::FeeInsufficient { incoming_msat };
-        if amount_msat > incoming_msat {
-            return refuse(HtlcRefusal::Uncovered, insufficient_fee);
+        let refuse_fee = |refusal| {
+            refuse(
+                refusal,
+                FailureCode::FEE_INSUFFICIENT,
+                &htlc.amount_msat.to_be_bytes(),
+            )
+        };
+        if amount_msat > htlc.amount_msat {
+            return refuse_fee(HtlcRefusal::Uncovered);
         }
-        if htlc.cltv_expiry.saturating_sub(cltv_expiry) < min_gap_blocks {
-            let outgoing_expiry = cltv_expiry;
-            let failure = ForwardFailure::IncorrectCltvExpiry { outgoing_expiry };
-            return refuse(HtlcRefusal::Uncovered, failure);
+        if htlc.cltv_expiry.saturating_sub(cltv_expiry) < get_expiry_gap_blocks(&self.node) {
+            let code = FailureCode::INCORRECT_CLTV_EXPIRY;
+            return refuse(HtlcRefusal::Uncovered, code, &cltv_expiry.to_be_bytes());
         }
         match check_offer_expiry(&self.node, cltv_expiry) {
             Err(refusal @ HtlcRefusal::InvalidExpiry) => {
                 return match is_expiry_too_soon(&self.node, cltv_expiry) {
-                    true => refuse(refusal, ForwardFailure::ExpiryTooSoon),
-                    false => refuse(refusal, ForwardFailure::ExpiryTooFar),
+                    true => refuse(refusal, FailureCode::EXPIRY_TOO_SOON, &[]),
+                    false => refuse(refusal, FailureCode::EXPIRY_TOO_FAR, &[]),
                 };
             }
             result => result?,
         }
-        let outgoing = self
-            .node
-            .registry
-            .find_by_id(&channel_id)
-            .ok_or(HtlcRefusal::UnknownChannel)?;
         if outgoing.is_ending() {
-            let failure = ForwardFailure::PermanentChannelFailure;
-            return refuse(HtlcRefusal::ChannelNotReady, failure);
+            return refuse(
+                HtlcRefusal::ChannelNotReady,
+                FailureCode::PERMANENT_CHANNEL_FAILURE,
+                &[],
+            );
         }
         let remote_config = &outgoing.setup.context.parameters().remote_config;
         if amount_msat < remote_config.htlc_minimum_msat.max(1) {
-            let outgoing_msat = amount_msat;
-            let failure = ForwardFailure::AmountBelowMinimum { outgoing_msat };
-            return refuse(HtlcRefusal::OfferCancelled, failure);
+            let code = FailureCode::AMOUNT_BELOW_MINIMUM;
+            return refuse(
+                HtlcRefusal::OfferCancelled,
+                code,
+                &amount_msat.to_be_bytes(),
+            );
         }
         self.check_unclaimable_forwards(amount_msat)?;
         if [self.handle.slot, outgoing.slot]
@@ -162,8 +194,8 @@ impl ChannelTask {
             return Err(HtlcRefusal::ChannelNotReady);
         }
         let fee_msat = htlc.amount_msat - amount_msat;
-        if !(self.node.fee_policies).is_fee_sufficient(channel_id, amount_msat, fee_msat) {
-            return refuse(HtlcRefusal::FeeInsufficient, insufficient_fee);
+        if !(self.node.fee_policies).is_fee_sufficient(outgoing.id, amount_msat, fee_msat) {
+            return refuse_fee(HtlcRefusal::FeeInsufficient);
         }
         if exceeds_stake(get_channel(&outgoing.get_state()), amount_msat) {
             return Err(HtlcRefusal::OfferCancelled);
@@ -251,11 +283,11 @@ impl ChannelTask {
             return;
         };
         let outgoing = self.node.registry.find_by_slot(route.slot);
-        let failure = match outgoing.is_none_or(|outgoing| outgoing.is_ending()) {
-            true => ForwardFailure::PermanentChannelFailure,
-            false => ForwardFailure::TemporaryChannelFailure,
+        let code = match outgoing.is_none_or(|outgoing| outgoing.is_ending()) {
+            true => FailureCode::PERMANENT_CHANNEL_FAILURE,
+            false => FailureCode::TEMPORARY_CHANNEL_FAILURE,
         };
-        self.set_first_failure(htlc_id, failure);
+        self.set_first_failure(htlc_id, Failure::new(code));
     }
 
     /// An unrouted HTLC of an earlier process can be a forward whose instruction is lost. The payee's
@@ -265,9 +297,7 @@ impl ChannelTask {
             && (self.routes.get(&htlc_id)).is_some_and(|entry| entry.route.is_none())
             && let Entry::Occupied(reason) =
                 self.handle.shared.lock().failure_reasons.entry(htlc_id)
-            && reason
-                .get()
-                .starts_with(&INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS)
+            && matches!(reason.get(), FailureReason::Plain(failure) if failure.code == FailureCode::INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS)
         {
             reason.remove();
         }
@@ -275,6 +305,7 @@ impl ChannelTask {
 
     /// Removes from the queues what the state covers, and starts what it allows.
     pub(super) fn reconcile_queues(&mut self) {
+        self.upgrade_plain_routing();
         let state = self.state.clone();
         let channel = get_channel(&state);
         let all_htlcs = channel.htlcs.iter().chain(&channel.replaced_htlcs);
@@ -306,24 +337,7 @@ impl ChannelTask {
             self.dispatch_incoming(live, channel.is_irrevocable(live));
         }
 
-        let registry = &self.node.registry;
-        let is_unoffered = |route: Route| {
-            registry.find_by_slot(route.slot).is_some_and(|outgoing| {
-                get_channel(&outgoing.get_state())
-                    .tickets
-                    .is_unused(route.ticket)
-            })
-        };
-        self.note.instructions.retain(|id, _| {
-            incoming
-                .get(id)
-                .is_some_and(|live| live.get_route().is_none_or(is_unoffered))
-        });
-        self.note.payloads.retain(|&ticket, _| {
-            channel
-                .find_offered_htlc(ticket)
-                .is_some_and(LiveHtlc::is_newly_offered)
-        });
+        self.reconcile_onions(|id| incoming.get(&id).map(|live| live.get_route()));
         let taken: Vec<_> = self
             .offers
             .extract_if(.., |queued| {
@@ -349,7 +363,7 @@ impl ChannelTask {
             slot: self.handle.slot,
             htlc_id: htlc.id,
         };
-        let instruction = self.note.instructions.get(&htlc.id);
+        let instruction = self.note.onions.instructions.get(&htlc.id);
         let is_due = is_irrevocable && live.removal.is_none();
         if let Some(route) = route {
             self.routes.insert(
@@ -364,15 +378,15 @@ impl ChannelTask {
             };
             outgoing.retain_ticket(route.ticket);
             if is_due {
-                let payload = match instruction {
-                    Some(&Instruction::Forward { payload, .. }) => Some(payload),
+                let onion = match instruction {
+                    Some(Instruction::Forward(_, onion)) => Some(onion.clone()),
                     _ => None,
                 };
                 let offer = Offer {
                     route,
                     backing: Backing::Forward(source),
                     payment_hash: htlc.payment_hash,
-                    payload,
+                    onion,
                 };
                 send_backed_offer(&self.node.client, outgoing, source, Box::new(offer));
             }
@@ -384,7 +398,10 @@ impl ChannelTask {
                     is_dispatched: true,
                 },
             );
-            crate::invoices::receive_part(&self.node, &self.state, htlc);
+            // An outdated note can have the payload of another HTLC with this id.
+            let payload = (self.note.onions.final_payloads.get(&htlc.id))
+                .filter(|payload| payload.amount_msat <= htlc.amount_msat);
+            crate::invoices::receive_part(&self.node, &self.state, htlc, payload);
         }
     }
 
@@ -510,7 +527,7 @@ impl ChannelTask {
             route,
             backing: Backing::Probe,
             payment_hash: PROBE_PAYMENT_HASH,
-            payload: None,
+            onion: None,
         })
     }
 
@@ -582,7 +599,7 @@ fn send_backed_offer(
     mut offer: Box<Offer>,
 ) {
     let (client, ticket) = (client.clone(), offer.route.ticket);
-    if offer.payload.is_none() || client.is_forward_backed(source, ticket) {
+    if offer.onion.is_none() || client.is_forward_backed(source, ticket) {
         return outgoing.send_input(Input::Offer(offer));
     }
     tokio::spawn(async move {
@@ -594,7 +611,7 @@ fn send_backed_offer(
                 _ => HtlcRefusal::NoQuorum,
             };
             (outgoing.shared.lock().cancellation_reasons).insert(ticket, reason);
-            offer.payload = None;
+            offer.onion = None;
         }
         outgoing.send_input(Input::Offer(offer));
     });

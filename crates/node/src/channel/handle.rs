@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Txid;
-use lnquorum_channel::wire::{ChannelId, Message};
+use lnquorum_channel::wire::{ChannelId, Message, ShortChannelId};
 use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
 use lnquorum_client::HtlcRefusal;
 use lnquorum_protocol::ledger::LedgerView;
@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::onions::IncomingOnion;
 use super::queues::{Offer, Outcome};
 use crate::control::closing::find_viable_close;
 use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
-use crate::failure_reason::extract_failure;
+use crate::failure_reason::FailureReason;
 use crate::monitor::FUNDING_SPENT_REASON;
 use crate::node::Node;
 use crate::peer::{Connection, format_peer_reason};
@@ -43,8 +44,13 @@ const PROVISIONAL_PHASE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) enum Input {
     /// The peer has connected.
     Connected(Arc<Connection>),
-    /// The peer has sent a message.
-    Message(Arc<Connection>, Box<Message>, Instant),
+    /// The peer has sent a message. `update_add_htlc` comes with its onion.
+    Message(
+        Arc<Connection>,
+        Box<Message>,
+        Instant,
+        Option<Arc<IncomingOnion>>,
+    ),
     /// Offer this HTLC, or release its ticket, and report the outcome. It can be repeated.
     Offer(Box<Offer>),
     /// The forward or the invoice of an incoming HTLC has ended.
@@ -55,12 +61,16 @@ pub(crate) enum Input {
     CloseConfirmed(Box<Evidence>),
     /// Make the first step of this process, unless there has been one.
     TakeOwnership,
+    /// The channel's routing fee may have changed.
+    TermsChanged,
 }
 
 /// The shared side of a channel.
 pub(crate) struct ChannelHandle {
     pub slot: Slot,
     pub id: ChannelId,
+    /// The id under which the node forwards over this channel.
+    pub alias: ShortChannelId,
     pub setup: Arc<ChannelSetup>,
     pub(super) shared: Mutex<Shared>,
     pub(super) wakeup: Notify,
@@ -89,7 +99,7 @@ pub(super) struct Shared {
     /// Why the incoming channel has given up those of `routed_tickets` that it wants cancelled.
     pub cancellation_reasons: BTreeMap<Ticket, HtlcRefusal>,
     /// The reasons for failing incoming HTLCs, by id. They are not stored.
-    pub failure_reasons: BTreeMap<u64, Vec<u8>>,
+    pub failure_reasons: BTreeMap<u64, FailureReason>,
 }
 
 impl ChannelHandle {
@@ -106,6 +116,7 @@ impl ChannelHandle {
         Some(Self {
             slot: state.slot,
             id: ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint),
+            alias: ShortChannelId::derive_alias(&channel.parameters().local_keys),
             setup: channel.setup.clone(),
             shared: Mutex::new(Shared {
                 state,
@@ -134,7 +145,7 @@ impl ChannelHandle {
     }
 
     /// Sets the `reason` that is sent if the incoming HTLC `htlc_id` is failed.
-    pub fn set_failure_reason(&self, htlc_id: u64, reason: Vec<u8>) {
+    pub fn set_failure_reason(&self, htlc_id: u64, reason: FailureReason) {
         self.shared.lock().failure_reasons.insert(htlc_id, reason);
     }
 
@@ -182,7 +193,7 @@ impl ChannelHandle {
                 Outcome::Fulfilled(fulfill.payment_preimage),
             );
         }
-        if let Some((htlc_id, reason)) = extract_failure(&message)
+        if let Some((htlc_id, reason)) = FailureReason::from_message(&message)
             && let Some(channel) = &self.get_state().channel
             && let Some(live) = channel.find_htlc(Side::Local, htlc_id)
             && let Some((ticket, backing)) = live.get_backing()
@@ -199,10 +210,15 @@ impl ChannelHandle {
                 &format!("more than {MAX_MAILBOX_LENGTH} messages are unprocessed"),
             );
         }
+        let onion = match &message {
+            Message::UpdateAddHtlc(add) => Some(IncomingOnion::start_peeling(node, add)),
+            _ => None,
+        };
         self.send_input(Input::Message(
             connection.clone(),
             Box::new(message),
             Instant::now(),
+            onion,
         ));
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_channel::Side;
 use lnquorum_channel::wire::{
-    CommitmentSigned, Message, NextHop, NextLocalNonces, PartialSignatureWithNonce,
+    CommitmentSigned, FailureCode, Message, NextLocalNonces, PartialSignatureWithNonce,
     PublicNonceBytes, RevokeAndAck, UpdateAddHtlc, UpdateFailHtlc, UpdateFailMalformedHtlc,
     UpdateFee, UpdateFulfillHtlc,
 };
@@ -14,7 +14,7 @@ use lnquorum_protocol::{LiveHtlc, Outcome, PeerSignatures, Stage};
 
 use super::note::Instruction;
 use super::{ChannelTask, Interruption};
-use crate::failure_reason::TEMPORARY_NODE_FAILURE;
+use crate::failure_reason::{EMPTY_ONION, FailureReason, LOST_ONION_CODE, TEMPORARY_NODE_FAILURE};
 
 pub(crate) fn parse_nonce(bytes: &PublicNonceBytes) -> Result<PublicNonce, Interruption> {
     PublicNonce::from_bytes(bytes)
@@ -75,20 +75,15 @@ impl ChannelTask {
                 .iter()
                 .filter(|live| live.is_newly_offered())
                 .map(|live| {
-                    let payload = live
-                        .get_backing()
-                        .and_then(|(ticket, _)| self.note.payloads.get(&ticket));
+                    let onion = (live.get_backing())
+                        .and_then(|(ticket, _)| self.note.onions.offered.get(&ticket));
                     Message::from(UpdateAddHtlc {
                         channel_id,
                         id: live.htlc.id,
                         amount_msat: live.htlc.amount_msat,
                         payment_hash: live.htlc.payment_hash,
                         cltv_expiry: live.htlc.cltv_expiry,
-                        // The peer fails an HTLC whose payload was lost with the node's disk.
-                        onion: NextHop::Final {
-                            payload: payload.copied().unwrap_or_default(),
-                        }
-                        .into(),
+                        onion: onion.unwrap_or(&EMPTY_ONION).clone(),
                         path_key: None,
                     })
                 }),
@@ -111,7 +106,20 @@ impl ChannelTask {
         let (outcome, _) = live
             .removal
             .filter(|&(_, stage)| stage == Stage::Proposed && live.htlc.offerer == Side::Remote)?;
-        let build_malformed = |sha256_of_onion, failure_code| {
+        Some(match outcome {
+            Outcome::Fulfilled(payment_preimage) => UpdateFulfillHtlc {
+                channel_id,
+                id,
+                payment_preimage,
+            }
+            .into(),
+            Outcome::Failed => self.build_failure_message(id),
+        })
+    }
+
+    fn build_failure_message(&self, id: u64) -> Message {
+        let (channel_id, onions) = (self.handle.id, &self.note.onions);
+        let build_malformed = |FailureCode(failure_code), sha256_of_onion| {
             Message::from(UpdateFailMalformedHtlc {
                 channel_id,
                 id,
@@ -119,27 +127,27 @@ impl ChannelTask {
                 failure_code,
             })
         };
-        Some(match (outcome, self.note.instructions.get(&id)) {
-            (Outcome::Fulfilled(payment_preimage), _) => UpdateFulfillHtlc {
-                channel_id,
-                id,
-                payment_preimage,
+        let reason = match onions.instructions.get(&id) {
+            Some(&Instruction::Malformed { code, onion_hash }) => {
+                return build_malformed(code, onion_hash);
             }
-            .into(),
-            (Outcome::Failed, Some(&Instruction::Malformed { onion_hash })) => {
-                build_malformed(onion_hash, UpdateFailMalformedHtlc::INVALID_ONION_VERSION)
-            }
-            (Outcome::Failed, Some(&Instruction::Blinded { onion_hash })) => {
-                build_malformed(onion_hash, UpdateFailMalformedHtlc::INVALID_ONION_BLINDING)
-            }
-            (Outcome::Failed, _) => UpdateFailHtlc {
-                channel_id,
-                id,
-                reason: (self.handle.shared.lock().failure_reasons.get(&id).cloned())
-                    .unwrap_or_else(|| TEMPORARY_NODE_FAILURE.into()),
-            }
-            .into(),
-        })
+            Some(Instruction::Fail(failure)) => Some(FailureReason::Plain(failure.clone())),
+            _ => self.handle.shared.lock().failure_reasons.get(&id).cloned(),
+        };
+        let Some(key) =
+            (onions.keys.get(&id)).and_then(|key| key.derive_failure_key(&self.node.node_key))
+        else {
+            return build_malformed(LOST_ONION_CODE, [0; 32]);
+        };
+        let reason = reason
+            .unwrap_or(FailureReason::Plain(TEMPORARY_NODE_FAILURE))
+            .encrypt(&key);
+        UpdateFailHtlc {
+            channel_id,
+            id,
+            reason,
+        }
+        .into()
     }
 
     pub(super) fn build_revocation_message(

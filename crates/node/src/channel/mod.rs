@@ -14,6 +14,7 @@ mod funding;
 mod handle;
 mod messages;
 pub(crate) mod note;
+mod onions;
 mod peer_timing;
 mod plan;
 mod planner;
@@ -28,6 +29,7 @@ mod shutdown;
 mod signing;
 mod step;
 mod takeover;
+mod terms;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -101,6 +103,8 @@ pub(crate) struct ChannelTask {
     first_received_htlc_id: u64,
     /// Whether the history is known to have the channel's first entry.
     has_account: bool,
+    /// That of the last `channel_update` for the peer.
+    update_timestamp: u32,
 }
 
 /// Why a task cannot go on with what it was doing.
@@ -124,6 +128,7 @@ impl ChannelTask {
         let mut task = Self::new(node, handle, note.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
         task.drop_outdated_instructions();
+        task.restore_onion_tags();
         task.restore_funding_plan();
         if is_close_requested(&task.node, task.handle.slot, false) {
             task.begin_shutdown();
@@ -175,6 +180,7 @@ impl ChannelTask {
             is_unrebuilt: false,
             first_received_htlc_id: 0,
             has_account: false,
+            update_timestamp: 0,
         })
     }
 
@@ -246,6 +252,7 @@ impl ChannelTask {
         node.client.check_slot_unretired(self.handle.slot)?;
         self.adopt_client_steps();
         self.read_inputs()?;
+        self.exchange_terms().await?;
         let has_advanced = self.advance_reestablish().await?
             || self.advance_opening().await?
             || self.advance_withheld_commitment().await?
@@ -289,19 +296,22 @@ impl ChannelTask {
         for input in self.handle.take_inputs() {
             match input {
                 Input::Connected(connection) => self.attach_connection(&connection),
-                Input::Message(connection, message, received_at) => {
+                Input::Message(connection, message, received_at, onion) => {
                     self.attach_connection(&connection);
                     if result.is_ok()
                         && self.session.as_ref().is_some_and(|session| {
                             session.connection.get_id() == connection.get_id()
                         })
                     {
-                        result = self.receive_message(*message, received_at);
+                        result = self.receive_message(*message, received_at, onion);
                     }
                 }
                 Input::Offer(offer) => self.receive_offer(*offer),
                 Input::Outcome { htlc_id, outcome } => self.receive_outcome(htlc_id, outcome),
                 Input::Shutdown(reply) => self.request_shutdown(reply),
+                Input::TermsChanged => {
+                    (self.session.iter_mut()).for_each(|session| session.terms.is_sent = false)
+                }
                 Input::TakeOwnership => self.is_warmed = true,
                 Input::CloseConfirmed(evidence) => self.close_evidence = Some(evidence),
             }

@@ -130,7 +130,7 @@ impl Rejections {
             Item::Offer(offer) if offer.backing != Backing::Probe => {
                 (offers.iter_mut())
                     .filter(|queued| queued.offer.route.ticket == offer.route.ticket)
-                    .for_each(|queued| queued.offer.payload = None);
+                    .for_each(|queued| queued.offer.onion = None);
             }
             Item::Fee(feerate_per_kw) => self.feerate_per_kw = Some(*feerate_per_kw),
             Item::Cleanup(_) => self.cleanup_deferred_until = Some(retry_at),

@@ -3,6 +3,7 @@
 //! `journal/step-merging.md` has the reasons for the rules.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Htlc, Side};
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 
 use super::fees::select_feerate;
 use super::note::Instruction;
+use super::onions::IncomingOnion;
 use super::peer_timing::{ExpectedMessage, PeerTiming};
 use super::plan::{Item, Plan, Rejections};
 use super::queues::{Offer, QueuedMessage, QueuedOffer, Resolution};
@@ -110,13 +112,13 @@ impl<'a> Planner<'a> {
         (is_owed && messages.is_connected && now < deadline).then_some(deadline)
     }
 
-    /// Adds at most one revocation and one commitment of the peer, and puts the routing
-    /// instructions of the commitment's HTLCs into `instructions`.
+    /// Adds at most one revocation and one commitment of the peer, and returns the onions of that
+    /// commitment's new HTLCs.
     pub fn add_peer_messages(
         &mut self,
         messages: &PeerMessages,
-        instructions: &mut BTreeMap<u64, Instruction>,
-    ) {
+    ) -> Option<Vec<Arc<IncomingOnion>>> {
+        let mut onions = None;
         self.is_online = messages.is_connected;
         for message in messages.queue {
             match message {
@@ -141,15 +143,14 @@ impl<'a> Planner<'a> {
                         updates: batch.updates.clone(),
                         signatures: signatures.clone(),
                     });
-                    // A retransmitted HTLC may differ from one that an earlier attempt left here.
-                    instructions.split_off(&self.channel.next_remote_htlc_id);
-                    instructions.extend(batch.instructions.iter().copied());
+                    onions = Some(batch.onions.clone());
                     self.is_holding = true;
                 }
                 _ => break,
             }
             self.plan.message_count += 1;
         }
+        onions
     }
 
     /// Lists the incoming HTLCs that need a route and are irrevocably committed after this step.
@@ -161,7 +162,7 @@ impl<'a> Planner<'a> {
         self.iter_committed_incoming()
             .filter(|live| live.removal.is_none() && live.get_route().is_none())
             .filter(|live| !resolutions.contains_key(&live.htlc.id))
-            .filter_map(|live| Some((live.htlc, *instructions.get(&live.htlc.id)?)))
+            .filter_map(|live| Some((live.htlc, instructions.get(&live.htlc.id)?.clone())))
             .collect()
     }
 
@@ -178,9 +179,9 @@ impl<'a> Planner<'a> {
         (revocable.map(|live| live.htlc))
             .chain(iter_added_htlcs(self.channel, &self.plan.required))
             .filter(|htlc| !resolutions.contains_key(&htlc.id))
-            .filter_map(|htlc| match *instructions.get(&htlc.id)? {
-                instruction @ Instruction::Forward { amount_msat, .. } => {
-                    needs_budget(amount_msat).then_some((htlc, instruction))
+            .filter_map(|htlc| match instructions.get(&htlc.id)? {
+                instruction @ Instruction::Forward(payload, _) => {
+                    needs_budget(payload.amount_msat).then(|| (htlc, instruction.clone()))
                 }
                 _ => None,
             })
@@ -334,7 +335,7 @@ impl OwnUpdates<'_> {
 
     /// Tells why a queued HTLC must not be offered any more.
     fn check_queued_offer(&self, queued: &QueuedOffer, now: Instant) -> Result<(), &'static str> {
-        (queued.offer.payload).ok_or("the HTLC was rejected, or its payload is lost")?;
+        (queued.offer.onion.as_ref()).ok_or("the HTLC was rejected, or its onion is lost")?;
         if now >= queued.deadline {
             return Err("the HTLC has waited too long");
         }

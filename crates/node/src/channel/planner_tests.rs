@@ -26,6 +26,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// The planner does not read the revocation, so the tests pass an operation that needs no point.
 const REVOCATION: Operation = Operation::Shutdown;
 const INSTRUCTION: Instruction = Instruction::Malformed {
+    code: lnquorum_channel::wire::FailureCode::INVALID_ONION_VERSION,
     onion_hash: [0; 32],
 };
 
@@ -87,7 +88,12 @@ impl Fixture {
             if planner.needs_revocation() {
                 planner.add_revocation(REVOCATION);
             }
-            planner.add_peer_messages(&self.get_peer_messages(), &mut instructions);
+            if planner
+                .add_peer_messages(&self.get_peer_messages())
+                .is_some()
+            {
+                instructions.insert(0, INSTRUCTION);
+            }
             if planner.needs_revocation() {
                 planner.add_revocation(REVOCATION);
             }
@@ -142,7 +148,7 @@ impl Fixture {
                 cltv_expiry: 500,
                 funding: (),
             }],
-            instructions: vec![(0, INSTRUCTION)],
+            onions: Vec::new(),
             add_times: Vec::new(),
         };
         let signatures = build_signatures();
@@ -207,7 +213,7 @@ fn build_offer(ticket: u64, amount_msat: u64) -> Offer {
         },
         backing: Backing::Payment,
         payment_hash: [0; 32],
-        payload: Some([0; 32]),
+        onion: Some(crate::failure_reason::EMPTY_ONION.clone()),
     }
 }
 
@@ -327,15 +333,6 @@ fn last_messages_of_a_disconnected_peer_are_stored_without_a_signature() {
     fixture.queue_commitment();
     fixture.queue_offer(7, 1000);
     assert_eq!(fixture.plan_step(), ["store", "hold", "revoke"]);
-}
-
-#[test]
-fn held_commitment_replaces_the_instructions_of_an_earlier_attempt() {
-    let mut fixture = Fixture::new();
-    fixture.instructions.insert(1, INSTRUCTION);
-    fixture.queue_commitment();
-    assert_eq!(fixture.plan_step(), ["hold", "revoke", "sign()"]);
-    assert_eq!(fixture.instructions, [(0, INSTRUCTION)].into());
 }
 
 #[test]

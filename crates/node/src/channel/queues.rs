@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use lnquorum_channel::wire::OnionPacket;
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{
     Backing, Evidence, LocalUpdate, PeerSignatures, RemoteSecret, RemoteUpdate, Route, Update,
 };
 use tokio::time::Instant;
 
-use super::note::Instruction;
+use super::onions::IncomingOnion;
 
 /// An HTLC whose backing is certified.
 #[derive(Clone, Debug)]
@@ -16,8 +17,8 @@ pub(crate) struct Offer {
     pub route: Route,
     pub backing: Backing,
     pub payment_hash: [u8; 32],
-    /// The payload for the peer. Without one, an unused ticket is cancelled.
-    pub payload: Option<[u8; 32]>,
+    /// The packet for the peer. Without one, an unused ticket is cancelled.
+    pub onion: Option<OnionPacket>,
 }
 
 /// How an offered HTLC has ended.
@@ -47,7 +48,7 @@ pub(super) enum Resolution {
 #[derive(Default)]
 pub(super) struct UpdateBatch {
     pub updates: Vec<RemoteUpdate>,
-    pub instructions: Vec<(u64, Instruction)>,
+    pub onions: Vec<Arc<IncomingOnion>>,
     /// The id and the arrival time of each new HTLC.
     pub add_times: Vec<(u64, Instant)>,
 }

@@ -230,6 +230,7 @@ impl ChannelTask {
         Ok(ChannelReady {
             channel_id: self.handle.id,
             second_per_commitment_point: self.get_point(1)?,
+            alias: Some(self.handle.alias),
             next_local_nonce: self
                 .node
                 .client

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lnquorum_channel::MAX_HTLC_COUNT;
 use lnquorum_channel::wire::{
-    ChannelReestablish, Message, NextHop, NextLocalNonces, UpdateAddHtlc, UpdateFailMalformedHtlc,
+    ChannelReestablish, FailureCode, Message, NextLocalNonces, UpdateAddHtlc,
 };
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{RemoteSecret, RemoteUpdate, Update};
@@ -15,12 +15,13 @@ use lnquorum_setup::NodeLimits;
 use tokio::time::Instant;
 
 use super::admission::Admission;
-use super::note::Instruction;
+use super::onions::IncomingOnion;
 use super::peer_timing::PeerTiming;
 use super::planner::PeerMessages;
 use super::queues::{QueuedMessage, UpdateBatch};
 use super::reply_timeout::OwedReply;
 use super::shutdown::Negotiation;
+use super::terms::TermsExchange;
 use super::{ChannelTask, Interruption, get_channel, parse_nonce, parse_peer_signatures};
 use crate::peer::Connection;
 
@@ -52,6 +53,7 @@ pub(super) struct Session {
     pub reply_deadline: Option<(OwedReply, Instant)>,
     pub negotiation: Negotiation,
     pub admission: Admission,
+    pub terms: TermsExchange,
     /// The id of the peer's next HTLC, once it has added one on this connection.
     next_htlc_id: Option<u64>,
 }
@@ -79,6 +81,7 @@ impl Session {
             reply_deadline: None,
             negotiation: Negotiation::default(),
             admission: Admission::default(),
+            terms: TermsExchange::default(),
             next_htlc_id: None,
         }
     }
@@ -106,6 +109,7 @@ impl Session {
     fn receive_addition(
         &mut self,
         add: UpdateAddHtlc,
+        onion: Option<Arc<IncomingOnion>>,
         certified_next_id: u64,
     ) -> Result<RemoteUpdate, Interruption> {
         let expected_id = self.get_next_htlc_id(certified_next_id);
@@ -117,29 +121,7 @@ impl Session {
         }
         self.next_htlc_id = Some(expected_id + 1);
         self.unsigned.add_times.push((add.id, Instant::now()));
-        let instruction = match add.onion.parse_next_hop() {
-            _ if add.path_key.is_some() => Some(Instruction::Blinded {
-                onion_hash: add.onion.compute_hash(),
-            }),
-            Some(NextHop::Forward {
-                channel_id,
-                amount_msat,
-                cltv_expiry,
-                payload,
-            }) => Some(Instruction::Forward {
-                channel_id,
-                amount_msat,
-                cltv_expiry,
-                payload,
-            }),
-            Some(NextHop::Final { .. }) => None,
-            None => Some(Instruction::Malformed {
-                onion_hash: add.onion.compute_hash(),
-            }),
-        };
-        self.unsigned
-            .instructions
-            .extend(instruction.map(|instruction| (add.id, instruction)));
+        self.unsigned.onions.extend(onion);
         Ok(Update::Add {
             amount_msat: add.amount_msat,
             payment_hash: add.payment_hash,
@@ -155,6 +137,7 @@ impl ChannelTask {
         &mut self,
         message: Message,
         received_at: Instant,
+        onion: Option<Arc<IncomingOnion>>,
     ) -> Result<(), Interruption> {
         let channel = get_channel(&self.state);
         let Some(session) = &mut self.session else {
@@ -177,15 +160,19 @@ impl ChannelTask {
             Message::ChannelReady(ready) if channel.next_remote_number == 1 => {
                 session.peer_nonce = Some(parse_nonce(&ready.next_local_nonce)?);
                 session.ready_point = Some(ready.second_per_commitment_point);
+                session.terms.received_alias = ready.alias;
             }
-            Message::ChannelReady(_) => {}
+            Message::ChannelReady(ready) => session.terms.received_alias = ready.alias,
+            Message::ChannelUpdate(update) => {
+                session.terms.received_update = Some(Box::new(update))
+            }
             _ if !has_claim => {
                 return Err(Interruption::Disconnect(format!(
                     "expected channel_reestablish, got {name}"
                 )));
             }
             Message::UpdateAddHtlc(add) => {
-                let update = session.receive_addition(add, channel.next_remote_htlc_id)?;
+                let update = session.receive_addition(add, onion, channel.next_remote_htlc_id)?;
                 session.unsigned.updates.push(update);
             }
             Message::UpdateFulfillHtlc(fulfill) => session.unsigned.updates.push(Update::Fulfill {
@@ -197,7 +184,7 @@ impl ChannelTask {
                 .updates
                 .push(Update::Fail { htlc_id: fail.id }),
             Message::UpdateFailMalformedHtlc(fail)
-                if fail.failure_code & UpdateFailMalformedHtlc::BADONION != 0 =>
+                if FailureCode(fail.failure_code).is_bad_onion() =>
             {
                 session
                     .unsigned

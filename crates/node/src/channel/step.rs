@@ -113,7 +113,9 @@ impl ChannelTask {
                 self.schedule_wakeup(deadline);
                 return Ok(None);
             }
-            planner.add_peer_messages(&messages, &mut self.note.instructions);
+            if let Some(onions) = planner.add_peer_messages(&messages) {
+                self.accept_onions(&onions);
+            }
             if planner.needs_revocation() {
                 planner.add_revocation(client.prepare_revocation(self.handle.slot).await?);
             }
@@ -157,8 +159,10 @@ impl ChannelTask {
     /// Gives each incoming HTLC that needs a route either one or a failure.
     fn allocate_routes(&mut self, planner: &mut Planner) {
         self.drop_unheld_routes();
-        let mut htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
-        htlcs.extend(planner.list_budgeted_htlcs(&self.resolutions, &self.note.instructions));
+        let mut htlcs =
+            planner.list_unrouted_htlcs(&self.resolutions, &self.note.onions.instructions);
+        htlcs
+            .extend(planner.list_budgeted_htlcs(&self.resolutions, &self.note.onions.instructions));
         for (htlc, instruction) in htlcs {
             if self.is_added_after_shutdown(htlc.id) {
                 self.refuse_forward(htlc.id, HtlcRefusal::IncomingClosing);
@@ -187,9 +191,8 @@ impl ChannelTask {
     async fn submit_plan(&mut self, plan: &Plan) -> Result<CertifiedStep, ClientError> {
         for item in &plan.items {
             if let Item::Offer(offer) = item {
-                self.note
-                    .payloads
-                    .extend(offer.payload.map(|payload| (offer.route.ticket, payload)));
+                let entry = (offer.onion.clone()).map(|onion| (offer.route.ticket, onion));
+                self.note.onions.offered.extend(entry);
             }
         }
         let (operations, is_signing) = plan.build_operations(&plan.items);

@@ -11,7 +11,8 @@ impl ChannelTask {
     pub(super) fn drop_outdated_instructions(&mut self) {
         if self.node.client.has_outdated_note(self.handle.slot) {
             let routed_ids = Vec::from_iter(self.state.list_routes().map(|(live, _)| live.htlc.id));
-            (self.note.instructions).retain(|htlc_id, _| routed_ids.contains(htlc_id));
+            (self.note.onions.instructions).retain(|htlc_id, _| routed_ids.contains(htlc_id));
+            (self.note.plain.instructions).retain(|htlc_id, _| routed_ids.contains(htlc_id));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use lnquorum_channel::Side;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::wire::{ForwardingTerms, ShortChannelId};
 use lnquorum_protocol::{Backing, Channel, LiveHtlc, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,40 @@ pub struct ChannelDetails {
     pub summary: ChannelSummary,
     /// The HTLCs of the certified state, which a close does not change.
     pub htlcs: Vec<HtlcSummary>,
+    /// How we forward to the peer.
+    pub outbound_route: RouteSummary,
+    /// How the peer forwards to us, once it has sent a `channel_update`.
+    pub inbound_route: Option<RouteSummary>,
+}
+
+/// One direction of a channel, as a route hint or a `channel_update` describes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouteSummary {
+    /// The id that an onion must name.
+    pub short_channel_id: String,
+    /// The constant part of the fee.
+    pub fee_base_msat: u32,
+    /// Millionths of the forwarded amount.
+    pub fee_proportional_millionths: u32,
+    /// The least difference between the expiries of the two HTLCs.
+    pub cltv_expiry_delta: u16,
+    /// The least forwarded amount.
+    pub htlc_minimum_msat: u64,
+    /// The largest one.
+    pub htlc_maximum_msat: u64,
+}
+
+impl From<(ShortChannelId, ForwardingTerms)> for RouteSummary {
+    fn from((id, terms): (ShortChannelId, ForwardingTerms)) -> Self {
+        Self {
+            short_channel_id: id.to_string(),
+            fee_base_msat: terms.fee_base_msat,
+            fee_proportional_millionths: terms.fee_proportional_millionths,
+            cltv_expiry_delta: terms.cltv_expiry_delta,
+            htlc_minimum_msat: terms.htlc_minimum_msat,
+            htlc_maximum_msat: terms.htlc_maximum_msat,
+        }
+    }
 }
 
 /// An HTLC whose removal is not irrevocably committed.

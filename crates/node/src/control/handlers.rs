@@ -19,7 +19,7 @@ use super::closing::{force_close, negotiate_close};
 use super::{
     ChannelPhase, ChannelSummary, ControlError, FeePolicy, NodeInfo, Request, decode_approval,
 };
-use crate::channel::ChannelHandle;
+use crate::channel::{ChannelHandle, Input};
 use crate::data_log::append_record;
 use crate::invoices::commands::{cancel_invoice, create_invoice, find_invoice, list_invoices};
 use crate::node::{Node, get_offer_height};
@@ -85,6 +85,8 @@ async fn execute_request(handle: &NodeHandle, request: Request) -> Result<Value,
                     ..summary
                 },
                 htlcs: list_htlcs(node, &handle),
+                outbound_route: (handle.alias, handle.get_forwarding_terms(node)).into(),
+                inbound_route: handle.get_inbound_route(node).map(Into::into),
             }))
         }
         Request::ReserveSlot => encode_answer(reservations::reserve_slot(node).await?.slot),
@@ -172,6 +174,11 @@ async fn set_fee_policy(
     policy: Option<FeePolicy>,
 ) -> Result<Value, ControlError> {
     append_record(node, Record::FeePolicy { channel_id, policy }).await?;
+    let handles = match channel_id {
+        Some(channel_id) => Vec::from_iter(node.registry.find_by_id(&channel_id)),
+        None => node.registry.list_channels(),
+    };
+    (handles.iter()).for_each(|handle| handle.send_input(Input::TermsChanged));
     encode_answer(node.fee_policies.build_schedule())
 }
 

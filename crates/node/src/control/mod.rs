@@ -12,7 +12,7 @@ mod opening;
 mod payment_message;
 mod server;
 
-pub use channel_details::{ChannelDetails, HtlcStatus, HtlcSummary};
+pub use channel_details::{ChannelDetails, HtlcStatus, HtlcSummary, RouteSummary};
 pub use client::ControlClient;
 pub(crate) use handlers::handle_request;
 pub use message::*;

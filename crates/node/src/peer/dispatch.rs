@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use lnquorum_channel::wire::{ChannelId, Init, Message};
+use lnquorum_channel::wire::{ChannelId, ChannelUpdate, Init, Message};
+use lnquorum_protocol::ledger::LedgerView;
 
 use super::{Connection, format_peer_reason};
+use crate::channel::ChannelHandle;
 use crate::node::Node;
 use crate::{negotiation, opening};
 
@@ -32,8 +34,12 @@ pub(super) fn accept_init(node: &Node, connection: &Connection, init: &Init) -> 
 
 pub(super) fn dispatch_message(node: &Arc<Node>, connection: &Arc<Connection>, message: Message) {
     let Some(channel_id) = message.get_channel_id() else {
-        if let Message::Ping(ping) = message {
+        if let Message::Ping(ping) = &message {
             connection.send_messages(ping.build_pong().map(Message::from));
+        } else if let Message::ChannelUpdate(update) = &message
+            && let Some(handle) = find_updated_channel(node, connection, update)
+        {
+            handle.receive_message(node, connection, message);
         }
         return;
     };
@@ -54,6 +60,23 @@ pub(super) fn dispatch_message(node: &Arc<Node>, connection: &Arc<Connection>, m
             }
         }
     }
+}
+
+/// Returns the peer's channel that `update` names by our alias or by its real id. Other gossip is ignored.
+fn find_updated_channel(
+    node: &Node,
+    connection: &Connection,
+    update: &ChannelUpdate,
+) -> Option<Arc<ChannelHandle>> {
+    let id = update.short_channel_id;
+    (update.chain_hash == node.get_chain_hash()).then_some(())?;
+    if let Some(handle) = node.registry.find_by_alias(id) {
+        return (handle.setup.peer_id == connection.peer_id).then_some(handle);
+    }
+    (id.get_block_height() <= node.follower.get_height()?).then_some(())?;
+    let mut handles = node.registry.list_peer_channels(&connection.peer_id);
+    handles.retain(|handle| handle.matches_funding(node, id));
+    handles.pop().filter(|_| handles.is_empty())
 }
 
 fn dispatch_to_channel(

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use lnquorum_channel::wire::{ChannelId, ChannelReady, Message, OnionPacket, PublicNonceBytes};
+use lnquorum_channel::wire::{
+    ChannelId, ChannelReady, Message, OnionPacket, PublicNonceBytes, ShortChannelId,
+};
 use lnquorum_gateway::proto;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -14,6 +16,7 @@ use tonic::{Code, Status};
 
 use super::calls::call;
 use super::closing::MutualClose;
+use super::conversion::parse_keys;
 use super::conversion::*;
 use super::routing::OfferStage;
 use super::{Connection, PeerId, Router};
@@ -24,6 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1_000);
 pub(super) struct ChannelHandle {
     pub slot: u32,
     pub peer_id: PeerId,
+    pub alias: ShortChannelId,
     /// The gateway's last description.
     pub view: RefCell<proto::Channel>,
     /// Whether it takes offers.
@@ -98,6 +102,7 @@ impl Router {
         let handle = Rc::new(ChannelHandle {
             slot: keys.slot,
             peer_id: connection.peer_id,
+            alias: ShortChannelId::derive_alias(&parse_keys(&keys.keys.unwrap_or_default())),
             view: RefCell::default(),
             is_usable: Cell::default(),
             is_closing: Cell::default(),
@@ -255,6 +260,7 @@ impl ChannelTask {
         if !self.link.has_sent_ready && self.is_funding_at_depth() {
             self.link.has_sent_ready = true;
             self.send_message(ChannelReady {
+                alias: Some(self.handle.alias),
                 channel_id: self.id,
                 second_per_commitment_point: parse_point(&self.second_point.per_commitment_point),
                 next_local_nonce: parse_bytes(&self.second_point.nonce),

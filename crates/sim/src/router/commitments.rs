@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use lnquorum_channel::wire::{
-    ChannelReestablish, CommitmentSigned, Message, NextHop, NextLocalNonces, RevokeAndAck,
-    UpdateAddHtlc, UpdateFailHtlc, UpdateFulfillHtlc,
+    ChannelReestablish, CommitmentSigned, Message, NextLocalNonces, RevokeAndAck, UpdateAddHtlc,
+    UpdateFailHtlc, UpdateFulfillHtlc,
 };
 use lnquorum_gateway::proto::check_holder_secret_response::Verdict;
 use lnquorum_gateway::proto::update::Kind;
@@ -337,7 +337,6 @@ impl ChannelTask {
             Some(Kind::Add(add)) => {
                 let ticket = add.backing.unwrap_or_default().ticket;
                 let htlc = view.htlcs.iter().find(|htlc| htlc.ticket == Some(ticket));
-                let payload = self.router.find_payload(ticket);
                 self.send_message(UpdateAddHtlc {
                     channel_id,
                     id: htlc
@@ -346,7 +345,7 @@ impl ChannelTask {
                     amount_msat: add.amount_msat,
                     payment_hash: parse_bytes(&add.payment_hash),
                     cltv_expiry: add.cltv_expiry,
-                    onion: NextHop::Final { payload }.into(),
+                    onion: self.router.get_offer(ticket).onion,
                     path_key: None,
                 });
             }

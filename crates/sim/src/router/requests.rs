@@ -6,7 +6,7 @@ use std::time::Duration;
 use bitcoin::hex::DisplayHex;
 use bitcoin::{Transaction, consensus};
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::wire::{ChannelId, FinalPayload, OnionPacket};
 use lnquorum_gateway::proto::update_payment_request::Kind;
 use lnquorum_gateway::proto::{self, backing};
 use lnquorum_node::control::{self, ControlError, PayRequest, PaymentReceipt, Request};
@@ -237,7 +237,20 @@ impl Router {
                     ..Default::default()
                 }),
             };
-            self.plan_offer(slot, terms, request.payload)
+            let payload = FinalPayload::new(
+                amount_msat,
+                terms.cltv_expiry,
+                request.payload,
+                request.amount_msat,
+            );
+            let session_key = std::array::from_fn(|_| self.simulation.draw_range(0..=u8::MAX));
+            let result = OnionPacket::build_direct(
+                &session_key,
+                &request.peer_id,
+                payload,
+                &request.payment_hash,
+            );
+            self.plan_offer(slot, terms, result.expect("a peer's id is a point").0)
         };
         parts
             .into_iter()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lnquorum_channel::wire::{Features, NextHop};
+use lnquorum_channel::wire::{Features, ONION_SIZE, OnionPacket, PeeledOnion};
 use lnquorum_gateway::proto::route_change::Kind as Change;
 use lnquorum_gateway::proto::update::Kind;
 use lnquorum_gateway::proto::{self, backing};
@@ -51,7 +51,7 @@ pub(super) struct Tables {
 pub(super) struct Offer {
     pub slot: u32,
     pub terms: proto::AddHtlc,
-    payload: [u8; 32],
+    pub onion: OnionPacket,
     pub stage: OfferStage,
     /// Whether its incoming HTLC or its payment no longer needs the ticket.
     pub is_unrouted: bool,
@@ -107,7 +107,7 @@ impl Router {
         &self,
         slot: u32,
         mut terms: proto::AddHtlc,
-        payload: [u8; 32],
+        onion: OnionPacket,
     ) -> u64 {
         let offers = &mut self.tables.borrow_mut().offers;
         let ticket = offers.len() as u64;
@@ -115,7 +115,7 @@ impl Router {
         offers.push(Offer {
             slot,
             terms,
-            payload,
+            onion,
             stage: OfferStage::Planned,
             is_unrouted: false,
         });
@@ -135,10 +135,6 @@ impl Router {
         }
     }
 
-    pub(super) fn find_payload(&self, ticket: u64) -> [u8; 32] {
-        self.get_offer(ticket).payload
-    }
-
     /// Returns the HTLC that gets a replaced commitment of `slot` revoked.
     pub(super) fn build_probe(&self, slot: u32) -> proto::Update {
         let terms = proto::AddHtlc {
@@ -151,7 +147,8 @@ impl Router {
             }),
         };
         wrap_update(Kind::Add(
-            self.get_offer(self.plan_offer(slot, terms, [0; 32])).terms,
+            self.get_offer(self.plan_offer(slot, terms, OnionPacket::from_bytes(&[0; ONION_SIZE])))
+                .terms,
         ))
     }
 
@@ -372,27 +369,24 @@ impl ChannelTask {
     /// The gateway alone checks a forward's amount and expiry.
     async fn receive_htlc(&mut self, htlc: &proto::Htlc) -> Result<Decision, Status> {
         let router = self.router.clone();
-        let next_hop = self
-            .onions
-            .get(&htlc.id)
-            .and_then(|onion| onion.parse_next_hop());
-        let Some(NextHop::Forward {
-            channel_id,
-            amount_msat,
-            cltv_expiry,
-            payload,
-        }) = next_hop
-        else {
-            return Ok(router.add_invoice_part((self.slot, htlc.id), htlc));
+        let peel =
+            |onion: &OnionPacket| onion.peel(&router.node_key, &parse_bytes(&htlc.payment_hash));
+        let (payload, onion) = match self.onions.get(&htlc.id).map(peel) {
+            Some(Ok(PeeledOnion::Forward(payload, onion))) => (payload, onion),
+            Some(Ok(PeeledOnion::Final(_))) => {
+                return Ok(router.add_invoice_part((self.slot, htlc.id), htlc));
+            }
+            Some(Err(_)) | None => return Ok(Decision::Fail),
         };
-        let outgoing = router.channels.borrow().get(&channel_id).cloned();
+        let outgoing = (router.list_channels().into_iter())
+            .find(|handle| handle.alias == payload.short_channel_id);
         let Some(outgoing) = outgoing.filter(|outgoing| outgoing.is_usable.get()) else {
             return Ok(Decision::Fail);
         };
         let terms = proto::AddHtlc {
-            amount_msat,
+            amount_msat: payload.amount_msat,
             payment_hash: htlc.payment_hash.clone(),
-            cltv_expiry,
+            cltv_expiry: payload.cltv_expiry,
             backing: Some(proto::Backing {
                 kind: backing::Kind::Forward.into(),
                 ticket: 0,
@@ -400,7 +394,7 @@ impl ChannelTask {
                 source_htlc_id: htlc.id,
             }),
         };
-        let ticket = router.plan_offer(outgoing.slot, terms, payload);
+        let ticket = router.plan_offer(outgoing.slot, terms, onion);
         self.route_htlc(htlc.id, ticket).await
     }
 

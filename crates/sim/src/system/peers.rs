@@ -180,7 +180,9 @@ impl PeerDriver {
             EventKind::OpenFailed { request_id, .. } => {
                 return observed.failed_open_ids.push(request_id);
             }
-            EventKind::Connected | EventKind::Listening(_) => return,
+            EventKind::Connected | EventKind::Listening(_) | EventKind::ChannelCreated(..) => {
+                return;
+            }
             EventKind::Disconnected => {
                 return (observed.unanswered_channels).retain(|_, index| *index != peer_index);
             }

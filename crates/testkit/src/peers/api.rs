@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::wire::{Message, PartialSignatureWithNonce};
+use lnquorum_channel::wire::{Message, OnionPacket, PartialSignatureWithNonce, ShortChannelId};
 use lnquorum_channel::{Htlc, Side, borsh_adapter, wire::ChannelId};
 
 use super::CommitmentSecrets;
@@ -33,6 +33,16 @@ pub enum Command {
         peer_index: Option<u32>,
         action: ConnectionAction,
     },
+    /// Tells one process of peers about a channel of another.
+    RegisterChannel(ChannelId, ChannelOwner),
+}
+
+/// What the sender of a forward must know about its outgoing channel.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChannelOwner {
+    pub peer_index: u32,
+    /// The id under which the node forwards over the channel.
+    pub alias: ShortChannelId,
 }
 
 /// What a peer does with its connection.
@@ -98,6 +108,10 @@ pub enum ChannelAction {
     Save,
     /// Like [`Self::ClaimHtlcs`], for one output of a commitment that may be unconfirmed.
     SpendOutput(OutputSpend),
+    /// Builds the onion of the peer's next [`Self::AddHtlc`] ahead of time. Another payment builds its own.
+    PrepareOnion(Payment),
+    /// As [`Self::AddHtlc`], with this onion.
+    AddHtlcWithOnion(Payment, OnionPacket),
 }
 
 /// A spend of the peer's anchor or of an HTLC, with which a test pins a transaction.
@@ -132,7 +146,7 @@ pub struct SkippedCommitments {
 }
 
 /// An HTLC that a peer offers to the node.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Payment {
     /// Identifies the payment in events, and determines its preimage.
     pub payment_id: u64,
@@ -140,12 +154,12 @@ pub struct Payment {
     pub payment_hash: Option<[u8; 32]>,
     pub amount_msat: u64,
     pub cltv_expiry: u32,
-    /// `None` if the node is the recipient.
+    /// `None` if the node is the recipient. The `payment_secret` is then zero.
     pub forward: Option<Forward>,
 }
 
 /// The outgoing HTLC that a [`Payment`] asks of the node.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Forward {
     pub channel_id: ChannelId,
     pub amount_msat: u64,
@@ -163,7 +177,7 @@ pub enum Resolution {
     Hold,
 }
 
-/// The payload of an HTLC whose recipient is a simulated peer.
+/// The `payment_secret` of an HTLC whose recipient is a simulated peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Instruction {
     pub payment_id: u64,
@@ -171,7 +185,7 @@ pub struct Instruction {
 }
 
 impl Instruction {
-    /// Encodes the instruction as the payload of a next hop.
+    /// Encodes the instruction as a `payment_secret`.
     pub fn to_payload(self) -> [u8; 32] {
         let mut payload = [0; 32];
         self.serialize(&mut &mut payload[..])
@@ -179,7 +193,7 @@ impl Instruction {
         payload
     }
 
-    /// Decodes the payload of a next hop.
+    /// Decodes a `payment_secret`.
     pub fn from_payload(payload: &[u8; 32]) -> Option<Self> {
         Self::deserialize(&mut &payload[..]).ok()
     }
@@ -247,6 +261,8 @@ pub enum EventKind {
     },
     /// The address that [`ConnectionAction::Listen`] has bound, or why it failed.
     Listening(Result<SocketAddr, String>),
+    /// A new channel, for the other processes. [`super::Peers::connect_shards`] consumes it.
+    ChannelCreated(ChannelId, ChannelOwner),
 }
 
 /// Something that happened on one channel. [`Side::Local`] is the peer.

@@ -14,18 +14,16 @@ mod funding;
 pub(crate) mod keys;
 mod listener;
 pub(crate) mod musig;
+mod onions;
 mod peer;
 mod reply_timeout;
 mod shards;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_channel::CommitmentFormat;
-use lnquorum_channel::wire::ChannelId;
 use lnquorum_crypto::Point;
-use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -37,6 +35,7 @@ pub use keys::{CommitmentSecrets, PeerSeed};
 use crate::clock::Timestamp;
 use crate::ledger::LedgerClient;
 use funding::FundingRequest;
+use onions::ChannelDirectory;
 use peer::{Input, Peer};
 use shards::Shard;
 
@@ -126,7 +125,8 @@ struct Shared {
     inputs: Vec<mpsc::Sender<Input>>,
     events: mpsc::Sender<Event>,
     funding_requests: mpsc::Sender<FundingRequest>,
-    peer_indexes: RwLock<HashMap<ChannelId, u32>>,
+    directory: Arc<ChannelDirectory>,
+    shard: Shard,
 }
 
 impl Peers {
@@ -168,7 +168,8 @@ impl Peers {
             inputs,
             events: event_sender,
             funding_requests,
-            peer_indexes: RwLock::default(),
+            directory: Arc::default(),
+            shard,
         });
         let mut tasks = JoinSet::new();
         for (peer_index, inputs) in (0..)
@@ -228,13 +229,15 @@ async fn route_commands(mut commands: mpsc::Receiver<Command>, shared: Arc<Share
             } => 0..=shared.config.peer_count.saturating_sub(1),
             Command::Channel { channel_id, .. } => {
                 // Peer 0 reports the failure if no peer has the channel.
-                let peer_index = shared
-                    .peer_indexes
-                    .read()
+                let directory = shared.directory.read();
+                let peer_index = directory
                     .get(channel_id)
-                    .copied()
-                    .unwrap_or(0);
+                    .map_or(0, |owner| owner.peer_index);
                 peer_index..=peer_index
+            }
+            Command::RegisterChannel(channel_id, owner) => {
+                shared.directory.write().insert(*channel_id, *owner);
+                continue;
             }
         };
         for peer_index in peer_indexes {

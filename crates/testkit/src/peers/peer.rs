@@ -17,10 +17,11 @@ use super::channel::{Negotiation, Outbox, PeerChannel, Violation};
 use super::connection::{Connection, ConnectionEvent};
 use super::funding::{FundingRequest, Watcher};
 use super::keys::ChannelKeys;
+use super::onions::PeerOnions;
 use super::reply_timeout::ReplyDeadlines;
 use super::{
-    ChannelAction, ChannelEvent, Command, ConnectionAction, DropPoint, EventKind, OutputSpend,
-    SavedChannel, Shared, TransactionKind,
+    ChannelAction, ChannelEvent, ChannelOwner, Command, ConnectionAction, DropPoint, EventKind,
+    OutputSpend, SavedChannel, Shared, TransactionKind,
 };
 use crate::clock::Timestamp;
 use crate::shared_anchor::{
@@ -45,6 +46,7 @@ pub(super) struct Peer {
     index: u32,
     shared: Arc<Shared>,
     connection: Connection,
+    onions: Arc<PeerOnions>,
     is_initialized: bool,
     scripted_drop: Option<(u16, DropPoint)>,
     /// By temporary channel id.
@@ -62,7 +64,14 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn new(index: u32, shared: Arc<Shared>) -> Self {
+        let (config, directory) = (&shared.config, shared.directory.clone());
         Self {
+            onions: Arc::new(PeerOnions::new(
+                config.options.seed,
+                index,
+                config.node_id,
+                directory,
+            )),
             index,
             connection: Connection::new(&shared.config, index),
             shared,
@@ -174,6 +183,7 @@ impl Peer {
                 channel.handle_action(action, &mut self.outbox);
                 self.touched_ids.insert(channel_id);
             }
+            Input::Command(Command::RegisterChannel(..)) => {}
             Input::Command(Command::Connection { action, .. }) => match action {
                 ConnectionAction::Reconnect => self.drop_connection(true),
                 ConnectionAction::GoOffline => {
@@ -345,12 +355,18 @@ impl Peer {
         ChannelKeys::new(seed, options.uses_shachain)
     }
 
-    fn insert_channel(&mut self, channel: PeerChannel) {
+    fn insert_channel(&mut self, mut channel: PeerChannel) {
         let (peer_index, channel_id) = (self.index, channel.get_id());
-        self.shared
-            .peer_indexes
-            .write()
-            .insert(channel_id, peer_index);
+        channel.set_onions(self.onions.clone());
+        let owner = ChannelOwner {
+            peer_index,
+            alias: channel.derive_node_alias(),
+        };
+        self.shared.directory.write().insert(channel_id, owner);
+        if self.shared.shard.has_others() {
+            self.events
+                .push(EventKind::ChannelCreated(channel_id, owner));
+        }
         self.funding_requests.push(FundingRequest::Watch {
             txid: channel.get_funding_outpoint().txid,
             watcher: Watcher {

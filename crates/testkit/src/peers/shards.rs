@@ -23,6 +23,10 @@ pub(super) struct Shard {
 impl Shard {
     pub const ALL: Self = Self { index: 0, count: 1 };
 
+    pub fn has_others(self) -> bool {
+        self.count > 1
+    }
+
     pub fn contains(self, peer_index: u32) -> bool {
         peer_index.checked_rem(self.count) == Some(self.index)
     }
@@ -44,9 +48,19 @@ impl Peers {
             let mut peers = Self::connect_shard(*address, shard).await?;
             shards.push((shard, peers.commands.clone()));
             let (event_sender, peer_indexes) = (event_sender.clone(), peer_indexes.clone());
+            let commands = commands.clone();
             tasks.spawn(async move {
                 while let Some(mut event) = peers.events.recv().await {
                     event.time = Timestamp::now();
+                    // Queued before any command that the channel's later events cause.
+                    if let EventKind::ChannelCreated(channel_id, owner) = event.kind {
+                        drop(
+                            commands
+                                .send(Command::RegisterChannel(channel_id, owner))
+                                .await,
+                        );
+                        continue;
+                    }
                     if let EventKind::Channel {
                         channel_id,
                         event: ChannelEvent::Funded { .. },
@@ -65,6 +79,7 @@ impl Peers {
                 let peer_index = match &command {
                     Command::OpenChannel { peer_index, .. } => Some(*peer_index),
                     Command::Connection { peer_index, .. } => *peer_index,
+                    Command::RegisterChannel(..) => None,
                     // Peer 0 reports the failure if no peer has the channel.
                     Command::Channel { channel_id, .. } => {
                         peer_indexes.read().get(channel_id).copied().or(Some(0))

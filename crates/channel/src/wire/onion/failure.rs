@@ -134,11 +134,6 @@ impl Failure {
         failure
     }
 
-    /// Returns `sha256_of_onion` if the code has the flag `BADONION`, and the message has the hash.
-    pub fn get_onion_hash(&self) -> Option<[u8; 32]> {
-        (self.data.first_chunk().copied()).filter(|_| self.code.is_bad_onion())
-    }
-
     /// Returns `failuremsg`.
     pub fn encode(&self) -> Vec<u8> {
         let mut output = [&self.code.0.to_be_bytes(), &self.data[..]].concat();
@@ -190,13 +185,9 @@ impl FailureKey {
 
     /// Returns the `reason` with which this hop relays the next hop's.
     pub fn wrap_reason(&self, reason: &[u8]) -> Vec<u8> {
-        let packet = OnionErrorPacket::from_bytes(Self::truncate_reason(reason).into());
+        let packet =
+            OnionErrorPacket::from_bytes(reason[..reason.len().min(MAX_PACKET_SIZE)].into());
         packet.xor_cipher_stream(&self.0).into_bytes()
-    }
-
-    /// Returns the part of the next hop's `reason` that a hop relays.
-    pub fn truncate_reason(reason: &[u8]) -> &[u8] {
-        &reason[..reason.len().min(MAX_PACKET_SIZE)]
     }
 }
 

@@ -43,6 +43,15 @@ pub enum PeeledOnion {
     Final(FinalPayload),
 }
 
+/// Why a node cannot follow a packet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PeelError {
+    /// It is not authentic. The code is for `update_fail_malformed_htlc`.
+    Malformed(FailureCode),
+    /// Its payload is invalid or unsupported. The failure is for `update_fail_htlc`.
+    Payload(Failure),
+}
+
 /// Why no packet can be built.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OnionError {
@@ -52,6 +61,8 @@ pub enum OnionError {
     RouteTooLong { hop_count: usize },
     #[error("the session key is not a valid secret key")]
     InvalidSessionKey,
+    #[error("the payee's node id is not on the curve")]
+    InvalidNodeId,
 }
 
 impl OnionPacket {
@@ -64,6 +75,20 @@ impl OnionPacket {
     ) -> Result<(Self, FailureDecoder), OnionError> {
         let hops = hops.iter().map(|hop| (hop.node_id, hop.payload.encode()));
         Self::build_from_payloads(session_key, hops, payment_hash)
+    }
+
+    /// [`Self::build`] for a payee that is the first hop.
+    pub fn build_direct(
+        session_key: &[u8; 32],
+        payee_id: &[u8; 33],
+        payload: FinalPayload,
+        payment_hash: &[u8; 32],
+    ) -> Result<(Self, FailureDecoder), OnionError> {
+        let hop = OnionHop {
+            node_id: Point::from_compressed(payee_id).map_err(|_| OnionError::InvalidNodeId)?,
+            payload: HopPayload::Final(payload),
+        };
+        Self::build(session_key, &[hop], payment_hash)
     }
 
     /// [`Self::build`] for encoded payloads, each with its length prefix.
@@ -117,26 +142,20 @@ impl OnionPacket {
         EphemeralKey(std::array::from_fn(|index| self.0[1 + index]))
     }
 
-    /// Returns the failure with `code`, which must have the flag `BADONION`, for this packet.
-    pub fn build_malformed_failure(&self, code: FailureCode) -> Failure {
-        Failure::with_data(code, self.compute_hash())
-    }
-
-    /// Removes the layer of the node with `node_key`. A failure that [is malformed](Failure::get_onion_hash)
-    /// goes into `update_fail_malformed_htlc`.
+    /// Removes the layer of the node with `node_key`.
     pub fn peel(
         &self,
         node_key: &NodeKey,
         payment_hash: &[u8; 32],
-    ) -> Result<PeeledOnion, Failure> {
+    ) -> Result<PeeledOnion, PeelError> {
         if self.0[0] != 0 {
-            return Err(self.build_malformed_failure(FailureCode::INVALID_ONION_VERSION));
+            return Err(PeelError::Malformed(FailureCode::INVALID_ONION_VERSION));
         }
         let packet = fiber_sphinx::OnionPacket::from_bytes_with_packet_data_len(
             self.0.to_vec(),
             PAYLOADS_SIZE,
         )
-        .map_err(|_| self.build_malformed_failure(FailureCode::INVALID_ONION_KEY))?;
+        .map_err(|_| PeelError::Malformed(FailureCode::INVALID_ONION_KEY))?;
         let secret_key = SecretKey::from_byte_array(&node_key.secret.secret_bytes())
             .expect("both versions of secp256k1 accept the same keys");
         let (payload, next) = packet
@@ -148,11 +167,17 @@ impl OnionPacket {
             )
             .map_err(|error| match error {
                 fiber_sphinx::SphinxError::HmacMismatch => {
-                    self.build_malformed_failure(FailureCode::INVALID_ONION_HMAC)
+                    PeelError::Malformed(FailureCode::INVALID_ONION_HMAC)
                 }
-                _ => payload::build_failure(0),
+                _ => PeelError::Payload(payload::build_failure(0)),
             })?;
-        Ok(match HopPayload::decode(&payload, next.hmac == [0; 32])? {
+        let payload = HopPayload::decode(&payload, next.hmac == [0; 32]).map_err(|failure| {
+            PeelError::Payload(match failure.code.is_bad_onion() {
+                true => Failure::with_data(failure.code, self.compute_hash()),
+                false => failure,
+            })
+        })?;
+        Ok(match payload {
             HopPayload::Forward(payload) => PeeledOnion::Forward(payload, Self::from_sphinx(next)),
             HopPayload::Final(payload) => PeeledOnion::Final(payload),
         })
@@ -163,6 +188,16 @@ impl OnionPacket {
         Self(Arc::new(
             bytes.expect("hop_payloads has PAYLOADS_SIZE bytes"),
         ))
+    }
+}
+
+impl PeeledOnion {
+    /// Returns `outgoing_cltv_value`.
+    pub fn get_cltv_expiry(&self) -> u32 {
+        match self {
+            Self::Forward(payload, _) => payload.cltv_expiry,
+            Self::Final(payload) => payload.cltv_expiry,
+        }
     }
 }
 

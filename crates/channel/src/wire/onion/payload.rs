@@ -50,6 +50,26 @@ pub struct PaymentData {
 /// BOLT 1's `tu64` and `tu32`: an integer without leading zero bytes, up to the end of its record.
 struct Truncated<T>(T);
 
+impl FinalPayload {
+    /// Returns the payload of one part of a payment of `total_msat`, without metadata.
+    pub fn new(
+        amount_msat: u64,
+        cltv_expiry: u32,
+        payment_secret: [u8; 32],
+        total_msat: u64,
+    ) -> Self {
+        Self {
+            amount_msat,
+            cltv_expiry,
+            payment_data: Some(PaymentData {
+                payment_secret,
+                total_msat,
+            }),
+            metadata: None,
+        }
+    }
+}
+
 impl HopPayload {
     /// Returns the TLV stream with its length prefix.
     pub fn encode(&self) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::{Amount, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
-use lnquorum_channel::wire::{ChannelId, Message};
+use lnquorum_channel::wire::{ChannelId, Failure, FailureCode, Message};
 use lnquorum_node::control::{
     AccountKind, ChannelPhase, ControlError, EntryKind, HistoryEntry, Invoice,
 };
@@ -55,8 +55,20 @@ pub async fn assert_required_fee(fixture: &Fixture, fee_msat: u64) {
     let Some(Message::UpdateFailHtlc(failure)) = failures.last() else {
         panic!("expected update_fail_htlc, got {failures:?}");
     };
-    let amount = (FORWARD_MSAT + fee_msat - 1).to_be_bytes();
-    assert_eq!(failure.reason, [&[0x10, 12][..], &amount, &[0, 0]].concat());
+    let additions =
+        (fixture.proxy).list_messages(Sender::Peer, fixture.incoming, "update_add_htlc");
+    let onion_key = additions.iter().rev().find_map(|message| match message {
+        Message::UpdateAddHtlc(add) if add.id == failure.id => Some(add.onion.get_ephemeral_key()),
+        _ => None,
+    });
+    let key = (onion_key.unwrap()).derive_failure_key(&fixture.cluster.load_node_key().unwrap());
+    // The stream cipher is its own inverse, and the message follows the HMAC and its length.
+    let failure = Failure::decode(&key.unwrap().wrap_reason(&failure.reason)[34..]).unwrap();
+    assert_eq!(failure.code, FailureCode::FEE_INSUFFICIENT);
+    assert_eq!(failure.data, (FORWARD_MSAT + fee_msat - 1).to_be_bytes());
+    let terms = failure.channel_update.unwrap().terms;
+    let proportional_msat = FORWARD_MSAT * u64::from(terms.fee_proportional_millionths) / 1_000_000;
+    assert_eq!(u64::from(terms.fee_base_msat) + proportional_msat, fee_msat);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -18,7 +18,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
-use lnquorum_channel::wire::{ChannelId, ErrorMessage, Message};
+use lnquorum_channel::wire::{ChannelId, EphemeralKey, ErrorMessage, Message, ShortChannelId};
 use lnquorum_channel::{ChannelContext, ChannelError, Htlc, Side};
 use lnquorum_crypto::Point;
 use secp256k1::musig::{KeyAggCache, ParseError, PartialSignature, PublicNonce};
@@ -26,6 +26,7 @@ use secp256k1::musig::{KeyAggCache, ParseError, PartialSignature, PublicNonce};
 pub use opening::Negotiation;
 
 use super::keys::{ChannelKeys, NonceIndex};
+use super::onions::PeerOnions;
 use super::{
     ChannelAction, ChannelEvent, ChannelSnapshot, CommitmentChoice, Instruction, Misbehavior,
     PeerOptions, TransactionKind,
@@ -94,6 +95,9 @@ pub struct PeerChannel {
     next_remote_htlc_id: u64,
     /// By offerer and HTLC id.
     instructions: HashMap<(Side, u64), Instruction>,
+    onions: Arc<PeerOnions>,
+    /// The keys for failing received HTLCs, by id.
+    onion_keys: HashMap<u64, EphemeralKey>,
     /// Received HTLCs that are irrevocably committed, and for which no removal has been sent.
     unresolved_htlcs: Vec<Htlc>,
     closing: ClosingState,
@@ -127,6 +131,15 @@ impl PeerChannel {
         self.id
     }
 
+    pub(super) fn set_onions(&mut self, onions: Arc<PeerOnions>) {
+        self.onions = onions;
+    }
+
+    /// Returns the id under which the node forwards over this channel.
+    pub fn derive_node_alias(&self) -> ShortChannelId {
+        ShortChannelId::derive_alias(&self.context.parameters().remote_keys)
+    }
+
     pub fn get_funding_outpoint(&self) -> OutPoint {
         self.context.parameters().funding_outpoint
     }
@@ -157,8 +170,13 @@ impl PeerChannel {
     /// Carries out `action`, except for claims, which need the ledger.
     pub fn handle_action(&mut self, action: ChannelAction, outbox: &mut Outbox) {
         let result = match action {
+            ChannelAction::PrepareOnion(payment) => return self.onions.prepare_onion(payment),
             ChannelAction::AddHtlc(payment) => {
-                if let Err(Violation(reason)) = self.offer_htlc(&payment, outbox) {
+                let onion = self.onions.take_onion(&payment);
+                return self.handle_action(ChannelAction::AddHtlcWithOnion(payment, onion), outbox);
+            }
+            ChannelAction::AddHtlcWithOnion(payment, onion) => {
+                if let Err(Violation(reason)) = self.offer_htlc(&payment, onion, outbox) {
                     let payment_id = payment.payment_id;
                     self.report_event(ChannelEvent::HtlcRefused { payment_id, reason }, outbox);
                 }

@@ -265,6 +265,8 @@ impl Negotiation {
             next_local_htlc_id: 0,
             next_remote_htlc_id: 0,
             instructions: Default::default(),
+            onions: Arc::default(),
+            onion_keys: Default::default(),
             unresolved_htlcs: Vec::new(),
             closing: Default::default(),
             misbehavior: None,
@@ -318,6 +320,11 @@ impl PeerChannel {
         ready: &ChannelReady,
         outbox: &mut Outbox,
     ) -> Result<(), Violation> {
+        let is_expected = |alias| alias == self.derive_node_alias();
+        ensure(
+            ready.alias.is_none_or(is_expected),
+            "the alias is not the derived one",
+        )?;
         // BOLT 2 has the receiver ignore a retransmission.
         if self.remote_next_point.is_none() {
             self.remote_next_point = Some(ready.second_per_commitment_point);
@@ -331,6 +338,7 @@ impl PeerChannel {
         let message = ChannelReady {
             channel_id: self.id,
             second_per_commitment_point: self.keys.derive_commitment_point(1),
+            alias: None,
             next_local_nonce: self.local_nonce.1.serialize(),
         };
         outbox.messages.push(message.into());

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::wire::{ChannelId, NextHop, PartialSignatureWithNonce, PublicNonceBytes};
+use lnquorum_channel::wire::{
+    ChannelId, ONION_SIZE, OnionPacket, PartialSignatureWithNonce, PublicNonceBytes,
+};
 use lnquorum_channel::{ChannelContext, ChannelParameters, FundingKey, Htlc, Side};
 use lnquorum_crypto::Point;
 
@@ -36,11 +38,20 @@ struct SavedState {
     remote_secrets: Vec<[u8; 32]>,
     is_revocation_last: bool,
     /// The peer's HTLCs that the node has acknowledged and not signed.
-    acknowledged_htlcs: Vec<(Htlc, NextHop)>,
+    acknowledged_htlcs: Vec<(Htlc, SavedOnion)>,
     next_local_htlc_id: u64,
     next_remote_htlc_id: u64,
     instructions: Vec<((Side, u64), Instruction)>,
     unresolved_htlcs: Vec<Htlc>,
+}
+
+/// An acknowledged HTLC is never sent again, so only the size matters.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum SavedOnion {
+    /// This and the next are in the fixtures of formats 2 to 5.
+    Forward([u8; 76]),
+    Final([u8; 32]),
+    Omitted,
 }
 
 impl PeerChannel {
@@ -50,7 +61,7 @@ impl PeerChannel {
         let is_acknowledged = self.remote_pending.is_none() && self.remote_log.is_empty();
         ensure(is_acknowledged, "a revocation is outstanding")?;
         let parse_addition = |update: &Update| match update {
-            Update::Add { htlc, onion } => Some((*htlc, onion.parse_next_hop()?)),
+            Update::Add { htlc, .. } => Some((*htlc, SavedOnion::Omitted)),
             _ => None,
         };
         let acknowledged_htlcs: Option<Vec<_>> =
@@ -100,8 +111,8 @@ impl PeerChannel {
         let nonce = skip_to_nonce(&mut keys, &state.local_nonce)?;
         skip_to_nonce(&mut keys, &state.unused_nonce)?;
         let mut local_log = UpdateLog::default();
-        for (htlc, next_hop) in state.acknowledged_htlcs {
-            let onion = next_hop.into();
+        for (htlc, _) in state.acknowledged_htlcs {
+            let onion = OnionPacket::from_bytes(&[0; ONION_SIZE]);
             local_log.push(Update::Add { htlc, onion });
         }
         let parameters = state.parameters;
@@ -143,6 +154,8 @@ impl PeerChannel {
             next_local_htlc_id: state.next_local_htlc_id,
             next_remote_htlc_id: state.next_remote_htlc_id,
             instructions: state.instructions.into_iter().collect(),
+            onions: Arc::default(),
+            onion_keys: Default::default(),
             unresolved_htlcs: state.unresolved_htlcs,
             closing: Default::default(),
             misbehavior: None,

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::{Amount, Script, TxIn, TxOut, Witness};
+use lnquorum_channel::wire::{FinalPayload, OnionPacket};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::ledger::Ledger;
-use crate::peers::{HtlcChange, Payment, Resolution};
+use crate::peers::{HtlcChange, Payment, PeerSeed, Resolution};
 use lnquorum_channel::CommitmentFormat::Anchors;
 
 const EXPIRY_HEIGHT: u32 = 300;
@@ -76,7 +77,18 @@ impl Pair {
             cltv_expiry: EXPIRY_HEIGHT,
             forward: None,
         };
-        self.run_action(side, ChannelAction::AddHtlc(payment));
+        let secret = payment.to_instruction().to_payload();
+        let payload = FinalPayload::new(
+            payment.amount_msat,
+            EXPIRY_HEIGHT,
+            secret,
+            payment.amount_msat,
+        );
+        // That of `PeerOnions::default`.
+        let payee_id = PeerSeed::new(0).derive_node_id(0).to_compressed();
+        let hash = payment.compute_hash(&self.channels[side].options.seed);
+        let (onion, _) = OnionPacket::build_direct(&[1; 32], &payee_id, payload, &hash).unwrap();
+        self.run_action(side, ChannelAction::AddHtlcWithOnion(payment, onion));
     }
 
     /// Delivers one message from `side`, and returns whether there was one.

@@ -1,7 +1,7 @@
 //! The `update_*` messages in both directions.
 
 use lnquorum_channel::wire::{
-    Message, NextHop, UpdateAddHtlc, UpdateFailHtlc, UpdateFee, UpdateFulfillHtlc,
+    Message, OnionPacket, UpdateAddHtlc, UpdateFailHtlc, UpdateFee, UpdateFulfillHtlc,
 };
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 
@@ -20,47 +20,24 @@ impl PeerChannel {
     pub(super) fn offer_htlc(
         &mut self,
         payment: &Payment,
+        onion: OnionPacket,
         outbox: &mut Outbox,
     ) -> Result<(), Violation> {
         ensure(self.is_usable(), "the channel is not usable")?;
-        let payment_id = payment.payment_id;
         let htlc = Htlc {
             offerer: Side::Local,
             id: self.next_local_htlc_id,
             amount_msat: payment.amount_msat,
-            payment_hash: payment
-                .payment_hash
-                .unwrap_or_else(|| self.compute_hash(payment_id)),
+            payment_hash: payment.compute_hash(&self.options.seed),
             cltv_expiry: payment.cltv_expiry,
         };
-        let resolution = payment
-            .forward
-            .as_ref()
-            .map_or(Resolution::Hold, |forward| forward.resolution);
-        let instruction = Instruction {
-            payment_id,
-            resolution,
-        };
-        let payload = instruction.to_payload();
-        let next_hop = payment
-            .forward
-            .as_ref()
-            .map_or(NextHop::Final { payload }, |forward| NextHop::Forward {
-                channel_id: forward.channel_id,
-                amount_msat: forward.amount_msat,
-                cltv_expiry: forward.cltv_expiry,
-                payload,
-            });
-        let update = Update::Add {
-            htlc,
-            onion: next_hop.into(),
-        };
+        let update = Update::Add { htlc, onion };
         let mut projected = self.build_next_remote_state()?;
         projected.apply_update(&update)?;
         projected.check_offer_limits(self.context.parameters(), Side::Local)?;
         self.next_local_htlc_id += 1;
         self.instructions
-            .insert((Side::Local, htlc.id), instruction);
+            .insert((Side::Local, htlc.id), payment.to_instruction());
         self.send_update(update, outbox);
         Ok(())
     }
@@ -120,11 +97,9 @@ impl PeerChannel {
         )?;
         ensure(add.amount_msat > 0, "amount_msat is 0")?;
         self.next_remote_htlc_id += 1;
-        let instruction = match add.onion.parse_next_hop() {
-            Some(NextHop::Final { payload }) => Instruction::from_payload(&payload),
-            _ => None,
-        };
-        let instruction = instruction
+        self.onion_keys
+            .insert(add.id, add.onion.get_ephemeral_key());
+        let instruction = (self.onions.read_instruction(&add))
             .filter(|instruction| self.compute_hash(instruction.payment_id) == add.payment_hash)
             .unwrap_or(UNKNOWN_INSTRUCTION);
         self.instructions
@@ -198,6 +173,9 @@ impl PeerChannel {
             let (payment_id, offerer) = (self.get_instruction(&htlc).payment_id, htlc.offerer);
             if change != HtlcChange::Added {
                 self.instructions.remove(&(offerer, htlc.id));
+                if offerer == Side::Remote {
+                    self.onion_keys.remove(&htlc.id);
+                }
             } else if offerer == Side::Remote {
                 self.unresolved_htlcs.push(htlc);
             }
@@ -266,7 +244,9 @@ impl PeerChannel {
             } => UpdateFailHtlc {
                 channel_id,
                 id: htlc.id,
-                reason: b"rejected".to_vec(),
+                reason: self
+                    .onions
+                    .build_reason(self.onion_keys.get(&htlc.id), htlc.amount_msat),
             }
             .into(),
             Update::Fee { feerate_per_kw } => UpdateFee {

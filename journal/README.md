@@ -103,6 +103,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Capacity on separate machines, with merged steps](capacity.md)
 - [The cost of an update: memory, overhead and overload](cost-of-an-update.md)
 - [Reducing the curve work of an update](curve-costs.md)
+- [Curve arithmetic in AVX-512 lanes](vector-arithmetic.md)
 - [What a voter spends besides secp256k1](voter-overhead.md)
 - [Lighter devices](lighter-devices.md)
 - [A device's memory, and the floors of its CPU time and writes](device-memory.md)

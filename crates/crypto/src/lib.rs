@@ -52,6 +52,7 @@ pub use carry::{
 };
 pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
+pub use curve::uses_vector_arithmetic;
 pub use encryption::{DataCipher, EncryptedSecret};
 pub use error::CryptoError;
 pub use group_keys::{GroupCommitments, GroupKeys};

@@ -322,7 +322,7 @@ impl PeerChannel {
 }
 
 /// Verifies with libsecp256k1. From [`LARGE_HTLC_COUNT`] on, it does so for the first signature
-/// only, and verifies all as a batch.
+/// only, and verifies all as a batch, unless that would use the product's own curve arithmetic.
 fn verify_htlc_signatures(key: &Point, htlcs: &[CommitmentHtlc], signatures: &[[u8; 64]]) -> bool {
     let x_only_key = to_public_key(key).x_only_public_key().0;
     let is_valid = |(htlc, signature): (&CommitmentHtlc, &[u8; 64])| {
@@ -330,7 +330,7 @@ fn verify_htlc_signatures(key: &Point, htlcs: &[CommitmentHtlc], signatures: &[[
         signature.verify(&htlc.sighash, &x_only_key).is_ok()
     };
     let mut pairs = htlcs.iter().zip(signatures);
-    if htlcs.len() < LARGE_HTLC_COUNT {
+    if htlcs.len() < LARGE_HTLC_COUNT || lnquorum_crypto::uses_vector_arithmetic() {
         return pairs.all(is_valid);
     }
     let mut batch = SignatureBatch::default();

@@ -70,6 +70,8 @@ Each entry records one decision, with the options and figures of its time. The [
 - [The node against BOLTs 1, 2 and 9 and the taproot BOLT](bolt-requirements.md)
 - [BOLT 8, and bounds on connections](peer-transport.md)
 - [Paying a hash once, and being paid once](paying-once.md)
+- [Invoices, and routes without gossip](routing.md)
+- [Rebalancing with a node that may be hostile](rebalancing.md)
 - [Closes that survive a restart, and the rules that the gateway shares](durable-closes.md)
 - [Admission control](overload.md)
 - [The gateway's contract](gateway-contract.md)

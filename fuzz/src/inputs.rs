@@ -9,6 +9,7 @@ mod coordinator_files;
 mod file_tree;
 mod gateway_calls;
 mod gateway_seeds;
+mod invoice_texts;
 mod ledger_responses;
 mod peer_transport;
 mod private_files;
@@ -283,6 +284,8 @@ fn parse_text(text: &str) {
     let _ = (
         text.parse::<ChannelId>(),
         text.parse::<ShortChannelId>(),
+        text.parse::<lnquorum_node::control::Hop>(),
+        invoice_texts::parse_invoice(text),
         text.parse::<PublicIdentity>(),
         text.parse::<Fingerprint>(),
         text.parse::<Name>(),
@@ -375,6 +378,8 @@ fn write_seeds() {
     }
     for text in [
         "800000x12x1",
+        &format!("{}/1x2x3/1000/100/40", get_valid_point().0),
+        &invoice_texts::build_seed(),
         "fee_reserve_sat=30000000 allow_anchor_channels=true",
         "[::1]:9736",
         "0,2,4",

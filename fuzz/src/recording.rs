@@ -167,6 +167,7 @@ fn send_queries(node: &mut Coordinator) {
         Request::GetStepCounts { first_slot },
         Request::GetStatus,
         Request::GetOverview,
+        Request::ExchangeCredits(Vec::new()),
         Request::GetFreeFeeOutputs,
         Request::Heartbeat { has_quorum: true },
         Request::GetLiveness,

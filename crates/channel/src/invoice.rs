@@ -2,7 +2,9 @@
 
 use bitcoin::Network;
 use bitcoin::hashes::Hash;
-use lightning_invoice::{Bolt11Invoice, Bolt11InvoiceDescriptionRef, Currency, MAX_LENGTH};
+use lightning_invoice::{
+    Bolt11Invoice, Bolt11InvoiceDescriptionRef, Currency, MAX_LENGTH, RawTaggedField,
+};
 pub use lightning_invoice::{InvoiceBuilder, PaymentSecret, RouteHint, RouteHintHop, RoutingFees};
 
 /// The default fee limit is the amount divided by this, and at least [`MIN_DEFAULT_FEE_LIMIT_MSAT`].
@@ -85,6 +87,7 @@ impl DecodedInvoice {
         let text = extract_invoice_text(pasted_text)?;
         let invoice: Bolt11Invoice = (text.parse())
             .map_err(|error| InvoiceError::Invalid(format!("{error}; is it complete?")))?;
+        check_field_lengths(&invoice)?;
         if invoice.currency() != get_currency(network) {
             let actual = match invoice.currency() {
                 Currency::Simnet => "simnet".into(),
@@ -146,6 +149,21 @@ pub fn get_currency(network: Network) -> Currency {
         Network::Regtest => Currency::Regtest,
         _ => Currency::BitcoinTestnet,
     }
+}
+
+/// BOLT 11 refuses a field `p`, `h`, `s` or `n` of another length, which the library skips.
+fn check_field_lengths(invoice: &Bolt11Invoice) -> Result<(), InvoiceError> {
+    let signed = invoice.clone().into_signed_raw();
+    for field in &signed.raw_invoice().data.tagged_fields {
+        if let RawTaggedField::UnknownSemantics(data) = field
+            && let Some(tag @ ('p' | 'h' | 's' | 'n')) = data.first().map(|tag| tag.to_char())
+        {
+            return Err(InvoiceError::Invalid(format!(
+                "its field `{tag}` has a wrong length"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn extract_invoice_text(pasted_text: &str) -> Result<String, InvoiceError> {
@@ -241,7 +259,9 @@ mod tests {
                 let has_fields = |invoice: &DecodedInvoice| {
                     valid.contains(&hex::encode(invoice.payment_hash))
                         && match &invoice.description {
-                            InvoiceDescription::Text(text) => valid.contains(text.as_str()),
+                            InvoiceDescription::Text(text) => {
+                                valid.contains(&text.replace('"', "\\\""))
+                            }
                             InvoiceDescription::Hash(_) => true,
                         }
                 };

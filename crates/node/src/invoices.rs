@@ -1,6 +1,7 @@
 //! Payments to the node. A preimage stays on the node until its parts add up, and each invoice is
 //! paid once.
 
+pub(crate) mod bolt11;
 pub(crate) mod commands;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::wire::{Failure, FinalPayload};
+use lnquorum_channel::wire::{Failure, FinalPayload, PaymentData};
 use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_client::{ClientError, PaymentHost, PaymentVerdict};
 use lnquorum_protocol::ledger::LedgerView;
@@ -69,6 +70,10 @@ struct Entry {
     /// 0 accepts any amount.
     amount_msat: u64,
     terms: Option<Arc<InvoiceTerms>>,
+    /// What each part's onion must have. A bare hash has none.
+    payment_secret: Option<[u8; 32]>,
+    /// The `total_msat` in the onions of the waiting parts.
+    promised_msat: u64,
     status: Status,
     /// Whether the store has a [`Record::LegacyReceipt`].
     has_legacy_receipt: bool,
@@ -86,6 +91,24 @@ enum Status {
 }
 
 impl Entry {
+    /// Tells whether a part with `data` may join the waiting ones, as BOLT 4 requires.
+    fn accepts_payment_data(&self, data: Option<PaymentData>) -> bool {
+        let is_first = matches!(&self.status, Status::Open(waiting) if waiting.is_empty());
+        self.payment_secret.is_none_or(|secret| {
+            data.is_some_and(|data| {
+                // The comparison of two hashes takes constant time.
+                blake3::Hash::from(data.payment_secret) == secret
+                    && data.total_msat >= self.amount_msat
+                    && (is_first || data.total_msat == self.promised_msat)
+            })
+        })
+    }
+
+    /// Tells whether this awaits a part of a rebalance, and is only in memory.
+    fn is_return(&self) -> bool {
+        self.payment_secret.is_some() && self.terms.is_none()
+    }
+
     fn is_expired(&self, now_s: u64) -> bool {
         (self.terms.as_ref()).is_some_and(|terms| terms.expires_at_s <= now_s)
     }
@@ -166,6 +189,8 @@ impl Invoices {
         self.entries.lock().entry(payment_hash).or_insert(Entry {
             preimage,
             amount_msat,
+            payment_secret: terms.as_ref().map(|terms| terms.payment_secret),
+            promised_msat: 0,
             terms,
             status: Status::Open(Vec::new()),
             has_legacy_receipt: false,
@@ -173,6 +198,25 @@ impl Invoices {
         });
         let receipt = self.early_receipts.lock().remove(&payment_hash);
         receipt.is_some_and(|receipt| self.apply_record(&receipt))
+    }
+
+    /// Accepts one payment with `data`, until [`Self::remove_return`] or the end of this process.
+    pub fn insert_return(&self, preimage: [u8; 32], data: PaymentData) {
+        let entry = Entry {
+            preimage,
+            amount_msat: data.total_msat,
+            terms: None,
+            payment_secret: Some(data.payment_secret),
+            promised_msat: 0,
+            status: Status::Open(Vec::new()),
+            has_legacy_receipt: false,
+            is_recorded: false,
+        };
+        (self.entries.lock()).insert(compute_payment_hash(&preimage), entry);
+    }
+
+    pub fn remove_return(&self, payment_hash: &[u8; 32]) {
+        self.entries.lock().remove(payment_hash);
     }
 
     fn insert_outcome(&self, payment_hash: [u8; 32], outcome: InvoiceOutcome) {
@@ -353,6 +397,7 @@ pub(crate) fn receive_part(
     };
     let has_ended = entry.is_expired(node.client.get_time_s())
         || node.invoices.get_outcome(&htlc.payment_hash).is_some();
+    let is_accepted = entry.accepts_payment_data(payload.and_then(|payload| payload.payment_data));
     let sources: Vec<_> = match &mut entry.status {
         Status::Paid(sources) if sources.contains(&source) => {
             return node.send_outcome(source, Outcome::Fulfilled(entry.preimage));
@@ -360,6 +405,11 @@ pub(crate) fn receive_part(
         Status::Settling(receipt) if receipt.contains(&source) => return,
         Status::Paid(_) | Status::Settling(_) => return reject_part(),
         Status::Open(_) if has_ended => return reject_part(),
+        // The payer can send the part again.
+        Status::Open(_) if !is_accepted && payload.is_none() => {
+            return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
+        }
+        Status::Open(_) if !is_accepted => return reject_part(),
         Status::Open(parts) => {
             for (part, _) in parts.extract_if(.., |(part, _)| is_unclaimable(node, *part)) {
                 fail_part(node, part, &MPP_TIMEOUT);
@@ -382,6 +432,7 @@ pub(crate) fn receive_part(
                 return refuse_part(node, source, &TEMPORARY_NODE_FAILURE);
             }
             parts.push((source, part_msat));
+            entry.promised_msat = promised_msat;
             if total_msat < entry.amount_msat.max(promised_msat) {
                 tokio::spawn(expire_part(node.clone(), htlc.payment_hash, source));
                 return;

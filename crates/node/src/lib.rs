@@ -32,6 +32,7 @@ mod replay_log;
 mod reservations;
 mod resumption;
 mod rotation;
+mod routing;
 mod stalled_routes;
 mod standby;
 mod startup;

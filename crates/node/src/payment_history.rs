@@ -18,6 +18,8 @@ const COVERAGE_INTERVAL_STEPS: u64 = 1024;
 pub(crate) struct PaymentHistory {
     store: Arc<PaymentStore>,
     parts: Mutex<BTreeMap<PartKey, Part>>,
+    /// The routing fee in each part's amount, unless it is 0.
+    fees_msat: Mutex<BTreeMap<PartKey, u64>>,
     /// The hashes that a call is paying.
     active_hashes: Mutex<BTreeSet<[u8; 32]>>,
     coverage: Mutex<Coverage>,
@@ -88,6 +90,7 @@ impl PaymentHistory {
         Self {
             store,
             parts: Mutex::default(),
+            fees_msat: Mutex::default(),
             active_hashes: Mutex::default(),
             coverage: Mutex::default(),
             filter_sequence: Mutex::default(),
@@ -109,6 +112,7 @@ impl PaymentHistory {
             Record::Part(part) => {
                 self.apply_part(part);
             }
+            &Record::PartFee { key, fee_msat } => drop(self.fees_msat.lock().insert(key, fee_msat)),
             Record::Coverage(stored) => {
                 let mut filter_sequence = self.filter_sequence.lock();
                 if stored.sequence > *filter_sequence {
@@ -261,13 +265,20 @@ impl PaymentHistory {
             .collect()
     }
 
-    /// Records `offer` durably. No channel may get it before.
-    pub(crate) async fn record_offer(&self, offer: &Offer) -> io::Result<()> {
+    /// Returns the routing fee in the amount of the part of `payment_hash` with `ticket` on `slot`.
+    pub(crate) fn get_fee_msat(&self, payment_hash: [u8; 32], slot: Slot, ticket: Ticket) -> u64 {
+        (self.fees_msat.lock().get(&(payment_hash, slot, ticket))).map_or(0, |&fee_msat| fee_msat)
+    }
+
+    /// Records `offer`, whose amount includes `fee_msat`, durably. No channel may get it before.
+    pub(crate) async fn record_offer(&self, offer: &Offer, fee_msat: u64) -> io::Result<()> {
         let (part, status) = (Part::from_offer(offer), PartStatus::Proposed);
-        (self
-            .store
-            .write_record(Record::Part(Part { status, ..part })))
-        .await?;
+        let (key, mut records) = (part.get_key(), vec![Record::Part(Part { status, ..part })]);
+        if fee_msat > 0 {
+            records.push(Record::PartFee { key, fee_msat });
+            self.fees_msat.lock().insert(key, fee_msat);
+        }
+        self.store.write_records(records).await?;
         self.parts.lock().insert(part.get_key(), part);
         Ok(())
     }
@@ -419,7 +430,7 @@ mod tests {
             payment_hash: [1; 32],
             onion: None,
         };
-        open().record_offer(&build_offer(0)).await?;
+        open().record_offer(&build_offer(0), 0).await?;
         assert_eq!(find_refusal(&[], true), Some(RepeatedPayment::InFlight));
         let failure = Outcome::Released(Evidence::Certified);
         open().record_outcome(&build_offer(0), failure).await;

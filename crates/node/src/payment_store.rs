@@ -103,6 +103,11 @@ pub(crate) enum Record {
         payment_hash: [u8; 32],
         outcome: InvoiceOutcome,
     },
+    /// The routing fee in the amount of a [`Part`].
+    PartFee {
+        key: PartKey,
+        fee_msat: u64,
+    },
 }
 
 /// The order of the variants makes an invoice load before its receipt.
@@ -117,6 +122,7 @@ enum RecordKey {
     PeerAddresses([u8; 33]),
     CloseRequest(Slot, bool),
     InvoiceOutcome([u8; 32]),
+    PartFee(PartKey),
 }
 
 impl PaymentStore {
@@ -437,6 +443,7 @@ impl Record {
                 RecordKey::Receipt(*payment_hash)
             }
             Self::InvoiceOutcome { payment_hash, .. } => RecordKey::InvoiceOutcome(*payment_hash),
+            Self::PartFee { key, .. } => RecordKey::PartFee(*key),
             Self::Coverage(_) => RecordKey::Coverage,
             Self::CoveredSequence(_) => RecordKey::CoveredSequence,
             Self::Part(part) => RecordKey::Part(part.get_key()),

@@ -1,38 +1,35 @@
-//! The node's own payments to a peer, in parts over its channels, with retries.
+//! The node's own payments. A hash is paid at most once, also across hosts and restarts.
 
-use std::cmp::Reverse;
+mod attempts;
+mod order;
+mod rebalance;
+
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use lnquorum_channel::wire::{FailureDecoder, FinalPayload, OnionPacket};
-use lnquorum_client::HtlcRefusal;
-use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Backing, Evidence, MAX_PAYMENT_COUNT, Operation, PAYMENT_SLOT, PaymentEntry,
+    Approval, Backing, Evidence, MAX_PAYMENT_COUNT, Operation, PAYMENT_SLOT, PaymentEntry,
     PaymentRecord, Route, Rule, Slot, Ticket, Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
+use self::order::PaymentOrder;
 use crate::channel::{ChannelHandle, Input, Offer, Outcome};
-use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
+use crate::control::{
+    ControlError, InvoicePayRequest, InvoiceReceipt, PayRequest, PaymentReceipt, RebalanceReceipt,
+    RebalanceRequest,
+};
 use crate::failure_reason::FailureReason;
-use crate::node::{Node, check_offer_expiry};
+use crate::node::Node;
 use crate::payment_history::{RepeatedPayment, build_record, build_resumed_offer};
 use crate::payment_records::{
     RETRY_DELAY, certify_history, certify_outcome, get_records, may_have_record, submit_table_step,
 };
-use crate::payment_split::{compute_part_range, split_amount};
 
-/// Blocks from the tip to the expiry of a part.
-const PAYMENT_EXPIRY_BLOCKS: u32 = 80;
-/// A payment gives up after this many failed parts.
-const MAX_FAILURE_COUNT: usize = 3;
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -41,10 +38,10 @@ pub(crate) struct Payments {
     /// The outcomes that were reported without a waiter before `is_resumed`. The resolver reports
     /// each only once. It is locked after `waiters`.
     early_outcomes: Mutex<HashMap<(Slot, Ticket), Outcome>>,
-    /// The error message for each part with a waiter that the devices or the peer have refused.
-    refusals: Mutex<HashMap<(Slot, Ticket), String>>,
-    /// The decoder of each part that this process has offered and that has not ended.
-    decoders: Mutex<HashMap<(Slot, Ticket), FailureDecoder>>,
+    /// The cause for each part with a waiter that the devices or the peer have refused.
+    refusals: Mutex<HashMap<(Slot, Ticket), FailureCause>>,
+    /// Concurrent rebalances would compete for the daily limit.
+    rebalance_lock: tokio::sync::Mutex<()>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
     pub table_lock: tokio::sync::Mutex<()>,
     /// Whether the parts from before the start are registered.
@@ -53,30 +50,27 @@ pub(crate) struct Payments {
     pub is_history_certified: AtomicBool,
 }
 
+/// Who has refused a part.
+enum FailureCause {
+    Devices(Violation),
+    Peer(FailureReason),
+}
+
 impl Payments {
     /// Keeps `violation` for the caller that waits for the part with `ticket`, if there is one.
     pub fn record_refusal(&self, slot: Slot, ticket: Ticket, violation: &Violation) {
-        let message = format!("a part was refused by the devices: {violation}");
-        self.insert_refusal(slot, ticket, message);
+        self.insert_refusal(slot, ticket, FailureCause::Devices(violation.clone()));
     }
 
-    /// Keeps the failure in the peer's `reason` likewise.
+    /// Keeps the peer's `reason` likewise.
     pub fn record_failure_reason(&self, slot: Slot, ticket: Ticket, reason: FailureReason) {
-        let failure = match reason {
-            FailureReason::Plain(failure) => Some(failure),
-            FailureReason::Encrypted(reason) => (self.decoders.lock().get(&(slot, ticket)))
-                .and_then(|decoder| Some(decoder.decode_failure(&reason)?.1)),
-        };
-        if let Some(failure) = failure {
-            let message = format!("the parts were failed by the peer, the last with {failure}");
-            self.insert_refusal(slot, ticket, message);
-        }
+        self.insert_refusal(slot, ticket, FailureCause::Peer(reason));
     }
 
-    fn insert_refusal(&self, slot: Slot, ticket: Ticket, message: String) {
+    fn insert_refusal(&self, slot: Slot, ticket: Ticket, cause: FailureCause) {
         let waiters = self.waiters.lock();
         if waiters.contains_key(&(slot, ticket)) {
-            self.refusals.lock().insert((slot, ticket), message);
+            self.refusals.lock().insert((slot, ticket), cause);
         }
     }
 
@@ -104,33 +98,63 @@ impl Payments {
     }
 }
 
-/// Pays `request`, and returns once every part has ended. It continues if the future is dropped.
-pub(crate) async fn send_payment(
+/// Pays a bare hash to a peer, and returns once every part has ended.
+pub(crate) async fn pay_hash(
     node: &Arc<Node>,
     request: PayRequest,
 ) -> Result<PaymentReceipt, ControlError> {
-    let node = node.clone();
-    let task = tokio::spawn(async move { run_payment(&node, request).await });
-    (task.await).unwrap_or_else(|_| Err(ControlError::Pending("the node is stopping".into())))
+    let (node, order) = (node.clone(), PaymentOrder::from_hash(request)?);
+    let receipt = run_detached(async move { run_payment(&node, order).await }).await?;
+    Ok(PaymentReceipt {
+        preimage: receipt.preimage,
+        attempt_count: receipt.attempt_count,
+    })
 }
 
-async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt, ControlError> {
-    Rule::HtlcLimits.require_at_least("amount_msat", request.amount_msat, 1)?;
+/// Pays a BOLT 11 invoice, and returns once every part has ended.
+pub(crate) async fn pay_invoice(
+    node: &Arc<Node>,
+    request: InvoicePayRequest,
+) -> Result<InvoiceReceipt, ControlError> {
+    let (node, order) = (node.clone(), PaymentOrder::from_invoice(node, request)?);
+    run_detached(async move { run_payment(&node, order).await }).await
+}
+
+/// Moves our balance between two channels, and returns once every part has ended.
+pub(crate) async fn rebalance_channels(
+    node: &Arc<Node>,
+    request: RebalanceRequest,
+) -> Result<RebalanceReceipt, ControlError> {
     wait_until_resumed(node).await?;
-    let approval = decode_approval(&request.approval)?;
+    let node = node.clone();
+    run_detached(async move { rebalance::run_rebalance(&node, request).await }).await
+}
+
+/// Runs `work`, which continues if the returned future is dropped.
+async fn run_detached<T: Send + 'static>(
+    work: impl Future<Output = Result<T, ControlError>> + Send + 'static,
+) -> Result<T, ControlError> {
+    (tokio::spawn(work).await)
+        .unwrap_or_else(|_| Err(ControlError::Pending("the node is stopping".into())))
+}
+
+async fn run_payment(node: &Node, mut order: PaymentOrder) -> Result<InvoiceReceipt, ControlError> {
+    let (payment_hash, amount_msat) = (order.destination.payment_hash, order.get_amount_msat());
+    Rule::HtlcLimits.require_at_least("amount_msat", amount_msat, 1)?;
+    wait_until_resumed(node).await?;
+    let approval = order.approval.take();
     let start = node.payment_history.start_payment(
-        request.payment_hash,
-        &list_certified_parts(node, &request.payment_hash),
+        payment_hash,
+        &list_certified_parts(node, &payment_hash),
         approval.is_some(),
     );
     match start {
-        Err(RepeatedPayment::Paid(preimage)) => return repeat_receipt(node, &request, preimage),
+        Err(RepeatedPayment::Paid(preimage)) => return build_receipt(node, &order, preimage),
         Err(RepeatedPayment::InFlight) => {}
-        Ok(_) | Err(RepeatedPayment::Unknown) => check_approved_parts(node, request.payment_hash)?,
+        Ok(_) | Err(RepeatedPayment::Unknown) => check_approved_parts(node, payment_hash)?,
     }
     let _guard = start.map_err(|error| ControlError::Pending(error.to_string()))?;
-    if !request.ignores_old_payments && node.payment_history.may_have_missed(&request.payment_hash)
-    {
+    if !order.ignores_old_payments && node.payment_history.may_have_missed(&payment_hash) {
         return Err(ControlError::Pending(
             "the payment may be paid: this host lacks old payments, and the voters' filter of those matches \
              the hash; if the recipient confirms that it got nothing, repeat with --ignore-old-payments"
@@ -138,118 +162,95 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
         ));
     }
     crate::data_log::check_capacity(node)?;
+    let router = order.build_router(node);
     let backing = match approval {
         Some(approval) => {
-            let result = add_payment(node, &request, approval).await;
-            release_unknown_parts(node, request.payment_hash, result).await?;
+            let result = match &router {
+                Ok(_) => add_payment(node, payment_hash, amount_msat, approval).await,
+                Err(error) => Err(error.clone()),
+            };
+            release_unknown_parts(node, payment_hash, result).await?;
             Backing::Payment
         }
+        None if let Err(error) = router => return Err(error),
         None => {
-            let limit_sat = node.client.get_settings().limits.daily_spending_limit_sat;
+            let get_limit_sat = || node.client.get_settings().limits.daily_spending_limit_sat;
+            // The limit may have just been raised.
+            if amount_msat.div_ceil(1000) > get_limit_sat() {
+                node.client.refresh_settings().await.ok();
+            }
+            let limit_sat = get_limit_sat();
             Rule::DailyLimit.require_at_most(
                 "sat without an approval",
-                request.amount_msat.div_ceil(1000),
+                amount_msat.div_ceil(1000),
                 limit_sat,
             )?;
             Backing::DailyLimit
         }
     };
-    let mut parts = FuturesUnordered::new();
-    let mut unsent_msat = request.amount_msat;
-    let mut failed_slots = Vec::new();
-    let mut attempt_count = 0;
-    let mut has_unreleased_part = false;
-    let mut pending_error = None;
-    let mut result = Err(ControlError::Refused(format!(
-        "{MAX_FAILURE_COUNT} parts were failed"
-    )));
-    loop {
-        if unsent_msat > 0
-            && failed_slots.len() < MAX_FAILURE_COUNT
-            && result.is_err()
-            && pending_error.is_none()
-        {
-            match split_payment(node, &request, unsent_msat, &failed_slots) {
-                Ok(shares) => {
-                    (unsent_msat, attempt_count) = (0, attempt_count + shares.len());
-                    let request = &request;
-                    parts.extend(shares.into_iter().map(|(channel, amount_msat)| async move {
-                        (
-                            channel.slot,
-                            amount_msat,
-                            send_part(node, request, &channel, backing, amount_msat).await,
-                        )
-                    }));
-                }
-                Err(error) => result = Err(error),
-            }
-        }
-        match parts.next().await {
-            None if result.is_err()
-                && let Some(error) = pending_error.take() =>
-            {
-                return Err(error);
-            }
-            None if has_unreleased_part && result.is_err() => {
-                return Err(ControlError::Refused(
-                    "a part failed on a closed channel, and still counts against the approval; a \
-                     retry needs a new approval"
-                        .into(),
-                ));
-            }
-            None => {
-                // The peer can fulfill some parts and fail the others.
-                return Ok(PaymentReceipt {
-                    attempt_count,
-                    ..repeat_receipt(node, &request, result?)?
-                });
-            }
-            Some((_, _, Ok(Outcome::Fulfilled(preimage)))) => result = Ok(preimage),
-            // The part may still be paid, so no further one is sent. The others are followed to their end.
-            Some((_, _, Err(error @ ControlError::Pending(_)))) => pending_error = Some(error),
-            Some((slot, amount_msat, failure)) => {
-                unsent_msat += amount_msat;
-                failed_slots.push(slot);
-                has_unreleased_part |= backing == Backing::Payment
-                    && matches!(failure, Ok(Outcome::Released(Evidence::Ledger { .. })));
-                if let (Err(error), Err(_)) = (failure, &result) {
-                    result = Err(error);
-                }
-            }
-        }
-    }
+    let (router, fee_limit_msat) = (router?, order.fee_limit_msat);
+    let (preimage, attempt_count) =
+        attempts::send_parts(node, &order.destination, router, backing, fee_limit_msat).await?;
+    // The payee can fulfill some parts and fail the others.
+    Ok(InvoiceReceipt {
+        attempt_count,
+        ..build_receipt(node, &order, preimage)?
+    })
 }
 
-/// Answers `request`, whose hash has a fulfilled part. It is done only if its peer got its amount.
-fn repeat_receipt(
+/// Answers `order`, whose hash has a fulfilled part. It is done only if its payee got its amount.
+fn build_receipt(
     node: &Node,
-    request: &PayRequest,
+    order: &PaymentOrder,
     preimage: [u8; 32],
-) -> Result<PaymentReceipt, ControlError> {
-    let records = node.payment_history.list_records(request.payment_hash);
-    let is_paid_to_peer = |record: &&PaymentRecord| {
+) -> Result<InvoiceReceipt, ControlError> {
+    let (payment_hash, amount_msat) = (order.destination.payment_hash, order.get_amount_msat());
+    let records = node.payment_history.list_records(payment_hash);
+    // A record names only the first channel of its part.
+    let is_paid_to_payee = |record: &&PaymentRecord| {
         record.preimage.is_some()
-            && (node.registry.find_by_slot(record.route.slot))
-                .is_some_and(|channel| channel.setup.peer_id == request.peer_id)
+            && (order.invoice.is_some()
+                || (node.registry.find_by_slot(record.route.slot))
+                    .is_some_and(|channel| channel.setup.peer_id == order.destination.payee_id))
     };
-    let paid_msat = (records.iter().filter(is_paid_to_peer))
-        .map(|record| record.route.amount_msat)
-        .fold(0, u64::saturating_add);
-    let message = format!(
-        "{}; the peer is known to have got {paid_msat} msat, and amount_msat is {}",
-        RepeatedPayment::Paid(preimage),
-        request.amount_msat
+    let routes = Vec::from_iter(
+        records
+            .iter()
+            .filter(is_paid_to_payee)
+            .map(|record| record.route),
     );
-    if paid_msat == request.amount_msat {
-        Ok(PaymentReceipt {
+    let sent_msat = routes
+        .iter()
+        .map(|route| route.amount_msat)
+        .fold(0, u64::saturating_add);
+    let get_fee_msat = |route: &Route| {
+        node.payment_history
+            .get_fee_msat(payment_hash, route.slot, route.ticket)
+    };
+    let paid_msat = sent_msat.saturating_sub(routes.iter().map(get_fee_msat).sum());
+    let recipient = if order.invoice.is_some() {
+        "payee"
+    } else {
+        "peer"
+    };
+    let message = format!(
+        "{}; the {recipient} is known to have got {paid_msat} msat, and amount_msat is {amount_msat}",
+        RepeatedPayment::Paid(preimage),
+    );
+    // The voters' records lack the fees, so a host that has only those counts the fees as paid to the payee.
+    if (amount_msat..=amount_msat.saturating_add(order.fee_limit_msat)).contains(&paid_msat) {
+        Ok(InvoiceReceipt {
             preimage,
+            amount_msat,
+            fee_msat: sent_msat - amount_msat,
+            part_count: routes.len(),
             attempt_count: 0,
         })
     } else if records.iter().any(|record| record.preimage.is_none()) {
         Err(ControlError::Pending(message))
-    } else if paid_msat < request.amount_msat
-        && !request.ignores_old_payments
-        && node.payment_history.may_have_missed(&request.payment_hash)
+    } else if paid_msat < amount_msat
+        && !order.ignores_old_payments
+        && node.payment_history.may_have_missed(&payment_hash)
     {
         Err(ControlError::Pending(format!(
             "{message}; the rest may be paid too: this host lacks old payments, and the voters' filter \
@@ -423,30 +424,27 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
 /// It can replace another approval of the hash, so call [`check_approved_parts`] first.
 async fn add_payment(
     node: &Node,
-    request: &PayRequest,
+    payment_hash: [u8; 32],
+    amount_msat: u64,
     approval: Approval,
 ) -> Result<(), ControlError> {
-    let payment = match approval.proposal.act {
-        Act::Pay(payment) if payment.payment_hash == request.payment_hash => payment,
+    let payment = match approval.proposal.act.get_payment() {
+        Some(payment) if payment.payment_hash == payment_hash => payment,
         _ => {
             return Err(ControlError::Refused(
                 "the approval is not that of a payment with this hash".into(),
             ));
         }
     };
-    Rule::PaymentApproval.require_at_most(
-        "amount_msat",
-        request.amount_msat,
-        payment.get_limit_msat(),
-    )?;
+    Rule::PaymentApproval.require_at_most("amount_msat", amount_msat, payment.get_limit_msat())?;
     let now_s = node.client.get_time_s();
     check_expiry(approval.proposal.expires_at_s, now_s)?;
     let _guard = node.payments.table_lock.lock().await;
     node.client.reserve_payment_slot().await?;
     let state = node.client.resume_slot(PAYMENT_SLOT).await?.state;
-    if let Some(entry) = state.payments.find_entry(&request.payment_hash) {
+    if let Some(entry) = state.payments.find_entry(&payment_hash) {
         if !entry.is_superseded_by(&payment, approval.proposal.expires_at_s) {
-            return check_remaining_amount(entry, request.amount_msat);
+            return check_remaining_amount(entry, amount_msat);
         }
         let operations = vec![Operation::ReplacePayment(Box::new(approval))];
         return Ok(submit_table_step(node, operations).await?);
@@ -512,76 +510,20 @@ fn check_remaining_amount(entry: &PaymentEntry, amount_msat: u64) -> Result<(), 
     Ok(())
 }
 
-/// Divides `amount_msat` among the peer's channels: those without a failure first, then the largest.
-fn split_payment(
+/// Records `offer`, whose amount includes `fee_msat`, and follows it to its end. It drops the ticket.
+async fn offer_part(
     node: &Node,
-    request: &PayRequest,
-    amount_msat: u64,
-    failed_slots: &[Slot],
-) -> Result<Vec<(Arc<ChannelHandle>, u64)>, ControlError> {
-    if let Some(reason) = node.find_htlc_overload() {
-        return Err(ControlError::Unavailable(reason.to_string()));
-    }
-    let find_range = |handle: Arc<ChannelHandle>| {
-        handle.build_summary().filter(|summary| summary.is_usable)?;
-        let range = compute_part_range(handle.get_state().channel.as_ref()?)?;
-        Some((handle, range))
-    };
-    let channels = node.registry.list_peer_channels(&request.peer_id);
-    let mut candidates: Vec<_> = channels.into_iter().filter_map(find_range).collect();
-    candidates.sort_by_key(|(channel, range)| {
-        (failed_slots.contains(&channel.slot), Reverse(*range.end()))
-    });
-    let (channels, ranges): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
-    let parts_msat = split_amount(amount_msat, &ranges).ok_or_else(|| {
-        let capacity_msat: u64 = ranges.iter().map(|range| range.end()).sum();
-        ControlError::Unavailable(if capacity_msat < amount_msat {
-            format!(
-                "the usable channels with the peer can send {capacity_msat} of {amount_msat} msat"
-            )
-        } else {
-            format!("no split of {amount_msat} msat meets the peer's htlc_minimum_msat")
-        })
-    })?;
-    let shares = channels.into_iter().zip(parts_msat);
-    Ok(shares.filter(|&(_, part_msat)| part_msat > 0).collect())
-}
-
-async fn send_part(
-    node: &Node,
-    request: &PayRequest,
     channel: &ChannelHandle,
-    backing: Backing,
-    amount_msat: u64,
-) -> Result<Outcome, ControlError> {
-    let build_error = |reason: HtlcRefusal| ControlError::Unavailable(reason.to_string());
-    let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
-    let cltv_expiry = height + PAYMENT_EXPIRY_BLOCKS;
-    check_offer_expiry(node, cltv_expiry).map_err(build_error)?;
-    let payment_hash = request.payment_hash;
-    let payload = FinalPayload::new(
-        amount_msat,
-        cltv_expiry,
-        request.payload,
-        request.amount_msat,
-    );
-    let session_key = node.client.generate_randomness();
-    let (onion, decoder) =
-        OnionPacket::build_direct(&session_key, &request.peer_id, payload, &payment_hash)
-            .map_err(|error| ControlError::Refused(error.to_string()))?;
-    let route = Route {
-        slot: channel.slot,
-        ticket: channel.allocate_ticket().map_err(build_error)?,
-        amount_msat,
-        cltv_expiry,
-    };
-    let mut offer = Offer {
+    mut offer: Offer,
+    fee_msat: u64,
+) -> Result<(Outcome, Option<FailureCause>), ControlError> {
+    let Offer {
         route,
         backing,
         payment_hash,
-        onion: Some(onion),
-    };
-    if let Err(error) = node.payment_history.record_offer(&offer).await {
+        ..
+    } = offer;
+    if let Err(error) = node.payment_history.record_offer(&offer, fee_msat).await {
         channel.drop_ticket(route.ticket);
         return Err(ControlError::Unavailable(format!(
             "cannot store the payment: {error}"
@@ -611,11 +553,7 @@ async fn send_part(
         tracing::warn!(route.slot, %error, "cancelling a part whose record the voters may lack");
         offer.onion = None;
     }
-    let key = (route.slot, route.ticket);
-    node.payments.decoders.lock().insert(key, decoder);
-    let result = finish_part(node, channel, offer, node.payments.register_waiter(&route)).await;
-    node.payments.decoders.lock().remove(&key);
-    result
+    finish_part(node, channel, offer, node.payments.register_waiter(&route)).await
 }
 
 /// Hands `offer` to its channel, waits for the outcome, and certifies that.
@@ -624,7 +562,7 @@ async fn finish_part(
     channel: &ChannelHandle,
     offer: Offer,
     receiver: oneshot::Receiver<Outcome>,
-) -> Result<Outcome, ControlError> {
+) -> Result<(Outcome, Option<FailureCause>), ControlError> {
     let route = offer.route;
     channel.send_input(Input::Offer(Box::new(offer.clone())));
     let outcome = receiver
@@ -638,19 +576,8 @@ async fn finish_part(
     drop(is_resumed.wait_for(|is_resumed| *is_resumed).await);
     let outcome = certify_outcome(node, &offer, outcome).await;
     channel.drop_ticket(route.ticket);
-    match (
-        node.payments
-            .refusals
-            .lock()
-            .remove(&(route.slot, route.ticket)),
-        outcome,
-    ) {
-        (Some(message), Outcome::Released(_)) => Err(ControlError::Refused(message)),
-        (_, Outcome::Forgotten) => Err(ControlError::Pending(
-            "the payment may be paid: a part has neither a preimage nor a certified failure".into(),
-        )),
-        _ => Ok(outcome),
-    }
+    let cause = (node.payments.refusals.lock()).remove(&(route.slot, route.ticket));
+    Ok((outcome, cause))
 }
 
 #[cfg(test)]

@@ -63,7 +63,7 @@ def check_switch_back(cluster, is_control):
     cluster.wait_until_ready()
     outcome = peers.wait_for_forward(*channels, 60)
     status, _, error = cluster.try_command(format_payment())
-    is_correct = outcome == "fulfilled" and "failed by the peer" in error
+    is_correct = outcome == "fulfilled" and "because the payee" in error
     return is_correct, "a forward, and a payment that reaches its peer", f"{outcome}, status {status} ({error.strip()})"
 
 

@@ -19,6 +19,7 @@ mod node;
 mod node_control;
 mod pay;
 mod peer;
+mod rebalance;
 mod recover;
 mod rotation;
 #[cfg(feature = "sim")]
@@ -70,10 +71,12 @@ pub enum Command {
     Peer(peer::Args),
     /// Open, list and close the channels of a running node.
     Channel(channel::Args),
-    /// Pay a peer from the node's own funds.
+    /// Pay an invoice from the node's own funds.
     Pay(pay::Args),
-    /// Create a payment hash that the node settles.
+    /// Create, list, cancel and decode invoices.
     Invoice(invoice::Args),
+    /// Move the node's balance from one channel to another, with circular payments.
+    Rebalance(rebalance::Args),
     /// Show or set the routing fees of a running node.
     Fees(fees::Args),
     /// Print forwards, payments, paid invoices and on-chain transactions, with their fees.
@@ -161,6 +164,7 @@ impl Command {
             Self::Channel(args) => channel::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Invoice(args) => invoice::run(args),
+            Self::Rebalance(args) => rebalance::run(args),
             Self::Fees(args) => fees::run(args),
             Self::History(args) => history::run(args),
             Self::Status(args) => status::run(args),

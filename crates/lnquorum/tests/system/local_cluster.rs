@@ -26,7 +26,7 @@ fn parse_pids(output: &str) -> Vec<i32> {
 }
 
 /// A zombie has ended; whoever adopted it may be slow to reap it.
-fn is_running(pid: &i32) -> bool {
+pub fn is_running(pid: &i32) -> bool {
     std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
 }
 

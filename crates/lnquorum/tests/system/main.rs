@@ -21,4 +21,5 @@ mod scripted;
 mod setup;
 mod stored_formats;
 mod takeovers;
+mod tutorial;
 mod voter_process;

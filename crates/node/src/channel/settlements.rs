@@ -119,7 +119,13 @@ impl ChannelTask {
             }
             if !settlements.iter().any(|settlement| settlement.is_for(live)) {
                 let time_s = self.node.client.get_time_s();
-                settlements.push(Settlement::new(self.handle.slot, live, time_s));
+                let (slot, history) = (self.handle.slot, &self.node.payment_history);
+                let mut settlement = Settlement::new(slot, live, time_s);
+                if let Some((ticket, Backing::Payment | Backing::DailyLimit)) = live.get_backing() {
+                    let fee_msat = history.get_fee_msat(live.htlc.payment_hash, slot, ticket);
+                    settlement.entry.value.fee_msat = -fee_msat.cast_signed();
+                }
+                settlements.push(settlement);
             }
         }
         // An idle channel keeps this vector.

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::channel::{ChannelHandle, Input};
 use crate::data_log::append_record;
+use crate::invoices::bolt11::create_bolt11_invoice;
 use crate::invoices::commands::{cancel_invoice, create_invoice, find_invoice, list_invoices};
 use crate::node::{Node, get_offer_height};
 use crate::payment_store::Record;
@@ -110,12 +111,19 @@ async fn execute_request(handle: &NodeHandle, request: Request) -> Result<Value,
         Request::CreateInvoice { amount_msat } => {
             encode_answer(create_invoice(node, amount_msat).await?)
         }
+        Request::CreateBolt11Invoice(request) => {
+            encode_answer(create_bolt11_invoice(node, request).await?)
+        }
         Request::ListInvoices => encode_answer(list_invoices(node, None)),
         Request::ShowInvoice { payment_hash } => encode_answer(find_invoice(node, payment_hash)?),
         Request::CancelInvoice { payment_hash } => {
             encode_answer(cancel_invoice(node, payment_hash).await?)
         }
-        Request::Pay(request) => encode_answer(payments::send_payment(node, request).await?),
+        Request::Pay(request) => encode_answer(payments::pay_hash(node, request).await?),
+        Request::PayInvoice(request) => encode_answer(payments::pay_invoice(node, request).await?),
+        Request::Rebalance(request) => {
+            encode_answer(payments::rebalance_channels(node, request).await?)
+        }
         Request::Withdraw { approval } => {
             let approval = decode_approval(&approval)?
                 .ok_or_else(|| ControlError::Refused("the approval is empty".into()))?;

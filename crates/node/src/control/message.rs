@@ -56,6 +56,8 @@ pub enum Request {
         /// The least amount that the node accepts.
         amount_msat: u64,
     },
+    /// Answered with an [`super::InvoiceSummary`].
+    CreateBolt11Invoice(super::InvoiceRequest),
     /// Answered with a list of [`super::InvoiceSummary`], the oldest first.
     ListInvoices,
     /// Answered with an [`super::InvoiceSummary`].
@@ -72,6 +74,10 @@ pub enum Request {
     },
     /// Answered with a [`PaymentReceipt`] once the payment is fulfilled.
     Pay(PayRequest),
+    /// Answered with an [`super::InvoiceReceipt`] once the payment is fulfilled.
+    PayInvoice(super::InvoicePayRequest),
+    /// Answered with a [`super::RebalanceReceipt`] once the whole amount has returned.
+    Rebalance(super::RebalanceRequest),
     /// Answered with the [`Txid`] of each transaction of an approved withdrawal, once the ledger has all.
     Withdraw {
         /// The Borsh encoding of the approval.
@@ -122,6 +128,8 @@ impl Request {
                 | Self::CloseChannel { .. }
                 | Self::CloseChannelAtFeerate { .. }
                 | Self::Pay(_)
+                | Self::PayInvoice(_)
+                | Self::Rebalance(_)
                 | Self::CancelInvoice { .. }
                 | Self::Withdraw { .. }
                 | Self::SetDefaultFee(_)
@@ -452,7 +460,7 @@ pub(crate) enum ResponseLine {
     Event(Event),
 }
 
-mod channel_id_text {
+pub(super) mod channel_id_text {
     use lnquorum_channel::wire::ChannelId;
     use serde::{Deserializer, Serializer};
 

@@ -54,6 +54,7 @@ impl Record {
                     | Self::Coverage(_)
                     | Self::CoveredSequence(_)
                     | Self::CloseRequest(_)
+                    | Self::InvoiceOutcome { .. }
             )
     }
 }

@@ -24,7 +24,7 @@ pub(crate) async fn create_invoice(node: &Node, amount_msat: u64) -> Result<Invo
     })
 }
 
-async fn store_invoice(node: &Node, record: Record) -> Result<(), ControlError> {
+pub(super) async fn store_invoice(node: &Node, record: Record) -> Result<(), ControlError> {
     // Nobody can pay an invoice whose hash was not returned.
     (append_record(node, record).await).map_err(|error| match error {
         ControlError::Pending(_) => {
@@ -38,20 +38,22 @@ async fn store_invoice(node: &Node, record: Record) -> Result<(), ControlError> 
 pub(crate) fn list_invoices(node: &Node, payment_hash: Option<[u8; 32]>) -> Vec<InvoiceSummary> {
     let range = payment_hash.map_or([0; 32]..=[u8::MAX; 32], |hash| hash..=hash);
     let now_s = node.client.get_time_s();
-    let mut summaries = Vec::from_iter((node.invoices.entries.lock().range(range)).map(
-        |(&payment_hash, entry)| {
-            let terms = entry.terms.as_deref();
-            InvoiceSummary {
-                payment_hash,
-                amount_msat: entry.amount_msat,
-                status: get_status(node, &payment_hash, entry, now_s),
-                description: terms.map(|terms| terms.description.clone()),
-                created_at_s: terms.map(|terms| terms.created_at_s),
-                expires_at_s: terms.map(|terms| terms.expires_at_s),
-                invoice: terms.map(|terms| terms.text.clone()),
-            }
-        },
-    ));
+    let mut summaries = Vec::from_iter(
+        (node.invoices.entries.lock().range(range))
+            .filter(|(_, entry)| !entry.is_return())
+            .map(|(&payment_hash, entry)| {
+                let terms = entry.terms.as_deref();
+                InvoiceSummary {
+                    payment_hash,
+                    amount_msat: entry.amount_msat,
+                    status: get_status(node, &payment_hash, entry, now_s),
+                    description: terms.map(|terms| terms.description.clone()),
+                    created_at_s: terms.map(|terms| terms.created_at_s),
+                    expires_at_s: terms.map(|terms| terms.expires_at_s),
+                    invoice: terms.map(|terms| terms.text.clone()),
+                }
+            }),
+    );
     summaries.sort_by_key(|summary| summary.created_at_s);
     summaries
 }

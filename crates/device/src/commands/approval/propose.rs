@@ -6,12 +6,15 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, ScriptBuf};
+use lnquorum_channel::invoice::compute_default_fee_limit_msat;
 use lnquorum_console::{AdminError, Operator, WithdrawalOrder, follow_wallet, plan_withdrawal};
 use lnquorum_crypto::PublicIdentity;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
-use lnquorum_setup::{MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, get_unix_time_s};
+use lnquorum_setup::{
+    MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, decode_invoice, get_unix_time_s,
+};
 
 use crate::commands::parse_hex;
 
@@ -43,15 +46,18 @@ enum ActArgs {
     Amend(Amendment),
     /// Allow one Lightning payment, with its retries and parts.
     Payment {
-        /// The payment hash, in hex.
-        #[arg(long, value_parser = parse_hex::<32>)]
-        payment_hash: [u8; 32],
-        /// The amount for the recipient.
+        /// The BOLT 11 invoice. Each console shows its payee, amount and description.
+        #[arg(long, required_unless_present = "payment_hash")]
+        invoice: Option<String>,
+        /// A bare payment hash, in hex, instead of an invoice.
+        #[arg(long, value_parser = parse_hex::<32>, conflicts_with = "invoice", requires = "amount_msat")]
+        payment_hash: Option<[u8; 32]>,
+        /// The amount for the recipient, unless the invoice has one.
         #[arg(long)]
-        amount_msat: u64,
-        /// What routing may cost in addition.
-        #[arg(long, default_value_t = 0)]
-        fee_limit_msat: u64,
+        amount_msat: Option<u64>,
+        /// What routing may cost in addition [default: 1% and at least 5000 for an invoice, else 0].
+        #[arg(long, visible_alias = "max-fee-msat")]
+        fee_limit_msat: Option<u64>,
     },
     /// Allow the node to give funds to the peer of the channel that it opens on one slot.
     Push {
@@ -142,17 +148,36 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
             operator.build_amendment(edit).await?
         }
         ActArgs::Payment {
+            invoice: Some(text),
+            amount_msat,
+            fee_limit_msat,
+            ..
+        } => {
+            let invoice = decode_invoice(cluster, &text)?;
+            invoice.check_expiry(get_unix_time_s())?;
+            let amount_msat = invoice.select_amount_msat(amount_msat)?;
+            let payment = Payment {
+                payment_hash: invoice.payment_hash,
+                amount_msat,
+                fee_limit_msat: fee_limit_msat
+                    .unwrap_or(compute_default_fee_limit_msat(amount_msat)),
+            };
+            let invoice = invoice.text;
+            (Act::PayInvoice { payment, invoice }, Vec::new())
+        }
+        ActArgs::Payment {
+            invoice: None,
             payment_hash,
             amount_msat,
             fee_limit_msat,
-        } => (
-            Act::Pay(Payment {
-                payment_hash,
-                amount_msat,
-                fee_limit_msat,
-            }),
-            Vec::new(),
-        ),
+        } => {
+            let payment = Payment {
+                payment_hash: payment_hash.context("expected --payment-hash")?,
+                amount_msat: amount_msat.context("expected --amount-msat")?,
+                fee_limit_msat: fee_limit_msat.unwrap_or(0),
+            };
+            (Act::Pay(payment), Vec::new())
+        }
         ActArgs::Push { slot, amount_msat } => (Act::Push { slot, amount_msat }, Vec::new()),
         ActArgs::Withdrawal {
             address,

@@ -64,6 +64,7 @@ Each entry records one decision, with the options and figures of its time. The [
 
 ## Node, client and gateway
 
+- [Many channels in one funding transaction](batch-opening.md)
 - [Decisions as types without I/O](client-layout.md)
 - [Choosing signers, and what is fetched ahead](signer-selection.md)
 - [Merging a channel's work into steps](step-merging.md)

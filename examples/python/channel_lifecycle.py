@@ -37,10 +37,17 @@ CONFIG = api.PartyConfig(
 )
 
 
-def read_signatures(message: bolt.Reader) -> object:
-    """Returns the `partial_signature_with_nonce` record of `message` as `CommitmentSignatures`."""
+def read_signatures(message: bolt.Reader, htlc_count: int = 0) -> object:
+    """Returns `htlc_count` HTLC signatures and the `partial_signature_with_nonce` record that follows them."""
+    htlc_signatures = [message.read_bytes(64) for _ in range(htlc_count)]
     record = message.read_records()[2]
-    return api.CommitmentSignatures(partial_signature=record[:32], nonce=record[32:])
+    return api.CommitmentSignatures(partial_signature=record[:32], nonce=record[32:], htlc_signatures=htlc_signatures)
+
+
+def derive_alias(revocation_basepoint: bytes) -> bytes:
+    """Returns a short channel id that needs no storage. It is the reference node's, which simulated peers expect."""
+    digest = hashlib.sha256(b"lnquorum alias" + revocation_basepoint).digest()
+    return ((16_000_000 << 40) + (int.from_bytes(digest[:8]) >> 5)).to_bytes(8)
 
 
 class Node:
@@ -54,7 +61,7 @@ class Node:
         self.signer = services.SignerStub(grpc.secure_channel(sandbox.gateway_address, credentials, options))
         self.peer = bolt.Connection(sandbox.peer_listener)
         self.slot = 0
-        self.channel_id = self.funding_txid = self.peer_nonce = b""
+        self.channel_id = self.funding_txid = self.peer_nonce = self.alias = b""
 
     def call(self, name: str, request_type: str = "", /, **fields: object) -> Any:
         """Makes a call, and repeats it while the cluster is unavailable."""
@@ -86,7 +93,7 @@ class Node:
 
         temporary_id = os.urandom(32)
         ours = self.call("NewChannel", request_id=temporary_id)
-        self.slot = ours.slot
+        self.slot, self.alias = ours.slot, derive_alias(ours.keys.revocation_basepoint)
         self.peer.send_message(
             bolt.OPEN_CHANNEL,
             info.chain_hash + temporary_id,
@@ -131,7 +138,7 @@ class Node:
         )
         self.funding_txid = funding.txid
         created = temporary_id + funding.txid + struct.pack(">H", funding.index)
-        self.peer.send_message(bolt.FUNDING_CREATED, created, bytes(64), self.sign_commitment(0, []))
+        self.peer.send_message(bolt.FUNDING_CREATED, created, bytes(64), self.sign_commitment(0, [])[1])
         signed = self.peer.receive_message(bolt.FUNDING_SIGNED)
         self.channel_id = signed.read_bytes(96)[:32]
         self.call("ValidateHolderCommitment", slot=self.slot, commitment_number=0, signatures=read_signatures(signed))
@@ -139,15 +146,14 @@ class Node:
         self.call("BroadcastFunding", "SignFundingRequest", slot=self.slot, **spend)
         self.sandbox.call_ledger("simmine", info.confirmation_depth)
         second = ours.second
-        self.peer.send_message(
-            bolt.CHANNEL_READY, self.channel_id, second.per_commitment_point, bolt.encode_record(4, second.nonce)
-        )
+        records = bolt.encode_record(1, self.alias) + bolt.encode_record(4, second.nonce)
+        self.peer.send_message(bolt.CHANNEL_READY, self.channel_id, second.per_commitment_point, records)
         ready = self.peer.receive_message(bolt.CHANNEL_READY)
         self.call("ActivateChannel", slot=self.slot, counterparty_second_point=ready.read_bytes(65)[32:])
         self.peer_nonce = ready.read_records()[4]
 
-    def sign_commitment(self, number: int, updates: list[object]) -> bytes:
-        """Returns the `partial_signature_with_nonce` record for the peer's commitment."""
+    def sign_commitment(self, number: int, updates: list[object]) -> tuple[list[bytes], bytes]:
+        """Returns the HTLC signatures and the `partial_signature_with_nonce` record for the peer's commitment."""
         signatures = self.call(
             "SignCounterpartyCommitment",
             slot=self.slot,
@@ -155,12 +161,13 @@ class Node:
             updates=updates,
             counterparty_nonce=self.peer_nonce,
         )
-        return bolt.encode_record(2, signatures.partial_signature + signatures.nonce)
+        return signatures.htlc_signatures, bolt.encode_record(2, signatures.partial_signature + signatures.nonce)
 
     def send_commitment(self, number: int, updates: list[object], *messages: tuple[int, bytes]) -> None:
         """Signs `updates`, and only then sends their `messages`."""
-        signature = self.sign_commitment(number, updates)
-        for message_type, body in (*messages, (bolt.COMMITMENT_SIGNED, bytes(64 + 2) + signature)):
+        htlc_signatures, record = self.sign_commitment(number, updates)
+        signatures = bytes(64) + len(htlc_signatures).to_bytes(2) + b"".join(htlc_signatures) + record
+        for message_type, body in (*messages, (bolt.COMMITMENT_SIGNED, signatures)):
             self.peer.send_message(message_type, self.channel_id, body)
 
     def receive_revocation(self, number: int) -> dict[str, object]:
@@ -199,9 +206,11 @@ class Node:
         self.send_commitment(number + 1, [fulfillment], (bolt.UPDATE_FULFILL_HTLC, htlc_id.to_bytes(8) + preimage))
         self.receive_commitment(number + 1, [], self.receive_revocation(number))
 
-    def receive_commitment(self, number: int, updates: list[object], revocation: dict[str, object] | None) -> None:
+    def receive_commitment(
+        self, number: int, updates: list[object], revocation: dict[str, object] | None, *route_changes: object
+    ) -> None:
         commitment = self.peer.receive_message(bolt.COMMITMENT_SIGNED)
-        commitment.read_bytes(32 + 64 + 2)
+        htlc_count = int.from_bytes(commitment.read_bytes(32 + 64 + 2)[-2:])
         # Both messages of the peer and our revocation take one round of the voters.
         ours = self.call(
             "UpdateChannel",
@@ -210,9 +219,10 @@ class Node:
             holder_commitment={
                 "commitment_number": number,
                 "updates": updates,
-                "signatures": read_signatures(commitment),
+                "signatures": read_signatures(commitment, htlc_count),
             },
             holder_revocation={"commitment_number": number - 1},
+            route_changes=route_changes,
         ).holder_revocation
         self.peer.send_message(
             bolt.REVOKE_AND_ACK,

@@ -1,4 +1,4 @@
-"""A local cluster with a gateway, a watchtower, a simulated ledger and one simulated peer."""
+"""A local cluster with a gateway, a watchtower, a simulated ledger and simulated peers."""
 
 import json
 import socket
@@ -9,7 +9,7 @@ import tomllib
 import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,15 @@ import bolt
 TIMEOUT_S = 120
 # Version 2 of the control protocol of `sim-peers`, then shard 0 of 1.
 CONTROL_PREAMBLE = b"lnqpeer\x02" + struct.pack("<II", 0, 1)
+
+
+@dataclass
+class Forward:
+    """The outgoing HTLC that a peer's onion asks for."""
+
+    channel_id: bytes
+    amount_msat: int
+    cltv_expiry: int
 
 
 @dataclass
@@ -37,17 +46,25 @@ class Sandbox:
             arguments = ("approval", command, "--dir", self.directory / f"device{device_index}", *arguments)
             subprocess.run([self.executable, *map(str, arguments)], check=True, capture_output=True, timeout=TIMEOUT_S)
 
-        path = self.directory / "act.proposal"
+        path = Path(tempfile.mkdtemp(dir=self.directory)) / "act.proposal"
         run_approval("propose", 0, "--output", path, *act)
         for device_index in range(3):
             run_approval("approve", device_index, "--yes", path)
         return path.read_bytes()
 
     def request_payment(self, channel_id: bytes, payment_hash: bytes, amount_msat: int, cltv_expiry: int) -> None:
-        """Has the peer offer an HTLC: `Command::Channel` with `ChannelAction::AddHtlc`, in Borsh."""
-        command = struct.pack(
-            "<B32sBQ?32sQI?", 1, channel_id, 0, 0, True, payment_hash, amount_msat, cltv_expiry, False
-        )
+        """Has the peer offer an HTLC that pays the node."""
+        payment = struct.pack("<Q?32sQI?", 0, True, payment_hash, amount_msat, cltv_expiry, False)
+        self.send_payment_command(channel_id, payment)
+
+    def request_forward(self, channel_id: bytes, amount_msat: int, cltv_expiry: int, forward: Forward) -> None:
+        """Has the peer offer an HTLC for the peer of `forward`, which fulfills it."""
+        payment = struct.pack("<Q?QI?", 1, False, amount_msat, cltv_expiry, True)
+        self.send_payment_command(channel_id, payment + struct.pack("<32sQIB", *astuple(forward), 0))
+
+    def send_payment_command(self, channel_id: bytes, payment: bytes) -> None:
+        """Sends `Command::Channel` with `ChannelAction::AddHtlc`, in Borsh."""
+        command = struct.pack("<B32sB", 1, channel_id, 0) + payment
         self.peer_control.sendall(struct.pack(">I", len(command)) + command)
 
     def call_ledger(self, method: str, *params: object) -> Any:
@@ -61,7 +78,7 @@ class Sandbox:
 
 
 @contextmanager
-def start_sandbox(executable: str) -> Iterator[Sandbox]:
+def start_sandbox(executable: str, peer_count: int = 1) -> Iterator[Sandbox]:
     with ExitStack() as stack:
 
         def start_process(*arguments: object) -> Iterator[str]:
@@ -82,7 +99,7 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
         listener.settimeout(TIMEOUT_S)
         node_address = f"127.0.0.1:{listener.getsockname()[1]}"
         arguments = ["--node", node_address, "--node-id", bolt.NODE_ID.hex(), "--ledger-url", ledger_url]
-        host, port = next(start_process("sim-peers", *arguments)).split(":")
+        host, port = next(start_process("sim-peers", "--peer-count", peer_count, *arguments)).split(":")
         # The peers run while a controller is connected.
         control = stack.enter_context(socket.create_connection((host, int(port))))
         control.sendall(CONTROL_PREAMBLE)

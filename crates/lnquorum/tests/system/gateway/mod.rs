@@ -66,6 +66,7 @@ mod connections;
 mod contract;
 mod events;
 mod fixture;
+mod introspection;
 mod one_call;
 mod partitions;
 mod replays;

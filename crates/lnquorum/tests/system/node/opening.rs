@@ -10,12 +10,12 @@ use lnquorum_node::control::{
     ControlError, EntryKind, HistoryPage, HistoryRequest, Request,
 };
 use lnquorum_setup::{Name, NodeId};
-use lnquorum_testkit::cluster::{LocalCluster, Process};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_testkit::ledger::TransactionReport;
 use lnquorum_testkit::peers::{Command, PeerOptions};
 use tokio::task::JoinHandle;
 
-use super::fixture::{Fixture, enable_vote_deferral, wait_until};
+use super::fixture::{Fixture, TIMEOUT, enable_vote_deferral, wait_until};
 use super::proxy::Sender;
 use super::raw_peer::RawPeer;
 
@@ -23,7 +23,11 @@ const DEPOSIT_SAT: u64 = 5_000_000;
 const CAPACITY_SAT: u64 = 20_000;
 
 async fn start_funded(prepare: impl FnOnce(&mut LocalCluster)) -> Fixture {
-    let fixture = Fixture::resume(|_| {}, async |cluster| prepare(cluster), &[]).await;
+    // Three devices then learn of the funding outputs only from verified blocks.
+    let configure = |options: &mut ClusterOptions| {
+        (options.light_voters, options.starts_watchtower) = (vec![0, 1, 2], true)
+    };
+    let fixture = Fixture::resume(configure, async |cluster| prepare(cluster), &[]).await;
     fixture.deposit_to_wallet(DEPOSIT_SAT).await;
     fixture
 }
@@ -346,4 +350,20 @@ async fn peer_must_be_allowed_and_fund_the_minimum() {
     }
     fixture.open_from_peer(0).await;
     assert_eq!(fixture.control.list_channels().await.unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits for the reply timeout of 60 s"]
+async fn silent_peer_costs_a_batch_one_timeout() {
+    let fixture = start_funded(|_| {}).await;
+    let _silent = RawPeer::connect(&fixture, 2).await;
+    fixture.wait_for_peer_count(3).await;
+    // More channels than the node proposes to one peer at a time.
+    let batch = spawn_batch(&fixture, [0, 1].into_iter().chain([2; 130]));
+    let outcomes = tokio::time::timeout(TIMEOUT, batch).await.unwrap();
+    let outcomes = outcomes.unwrap().unwrap();
+    let is_failed =
+        |outcome| matches!(outcome, &BatchOutcome::Failed(ControlError::Unavailable(_)));
+    assert!(outcomes[2..].iter().all(is_failed), "{outcomes:?}");
+    confirm_batch(&fixture, 2).await;
 }

@@ -4,4 +4,5 @@ mod annotations;
 mod mirroring;
 pub(crate) mod queue;
 pub(crate) mod step_log;
+pub(crate) mod steps;
 pub(crate) mod store_log;

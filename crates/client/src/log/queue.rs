@@ -1,5 +1,5 @@
-//! The node's log. A step and its note are durable before the step is sent. Certified states and
-//! the slot pool are written later, because the voters can supply them again.
+//! The node's log. A step and its note are durable before this process uses its certificate. Certified
+//! states and the slot pool are written later, because the voters can supply them again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -7,22 +7,19 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
-use futures::future::join;
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::{
-    Attested, CertifiedState, Channel, CoordinatorSignature, Operation, SignatureProof, SignedStep,
-    Slot, SlotStatement, Step, StepHeader,
+    Attested, CertifiedState, Channel, CoordinatorSignature, SignatureProof, Slot, SlotStatement,
+    Step, StepHeader,
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{SetOnce, mpsc, oneshot};
-use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
-use crate::error::{ClientError, Result};
+use crate::error::Result;
 use crate::hosts::step_stream::StepStream;
-use crate::log::mirroring::find_covering_position;
 use crate::log::step_log::{LogError, LogKey, LogWrite, StepLog};
 use crate::slots::{CheckedOffer, SlotData};
 
@@ -33,7 +30,7 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 const MAX_DEFERRED_COUNT: usize = 32;
 
 /// From `standby_steps_per_s`, commits start at least this far apart, because each writes about 7 KB
-/// besides its data. The steps of one commit also share their frames, and on each voter a sync and a signature.
+/// besides its data. Steps that share a signature also share their frames, and on each voter a sync and a signature.
 const HIGH_LOAD_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 
 const MAX_STEP_COUNT: usize = 256;
@@ -94,21 +91,19 @@ pub(crate) enum RecordKind {
 }
 
 pub(crate) enum LogCommand {
-    /// Writes the encoded step, and signs the digest of its request.
-    Append {
+    /// Writes one record. With `signing`, it first signs the digest of a step's request.
+    Write {
         write: LogWrite,
-        digest: Digest,
-        done: oneshot::Sender<Result<CoordinatorSignature, LogError>>,
+        signing: Option<(Digest, oneshot::Sender<CoordinatorSignature>)>,
+        done: oneshot::Sender<Result<(), LogError>>,
     },
-    /// Writes one record.
-    Write(LogWrite, oneshot::Sender<Result<(), LogError>>),
     /// Writes all deferred records.
     Flush(oneshot::Sender<Result<(), LogError>>),
 }
 
 pub(crate) struct LogQueue {
     /// Bounded by the permits for active steps.
-    commands: mpsc::UnboundedSender<LogCommand>,
+    pub(super) commands: mpsc::UnboundedSender<LogCommand>,
     /// Records to bring up to date, each with its due time. At most three a slot.
     deferred: Mutex<VecDeque<(Instant, RecordKind, Slot)>>,
     pub(super) annotations: Mutex<BTreeMap<Slot, Vec<u8>>>,
@@ -141,7 +136,12 @@ impl LogQueue {
         let record = Record::AnnotationV1 { slot, bytes };
         let write = encode_write(RecordKind::Annotation, slot, Some(&record));
         stream.send_write(&write);
-        self.commands.send(LogCommand::Write(write, done)).ok();
+        let command = LogCommand::Write {
+            write,
+            signing: None,
+            done,
+        };
+        self.commands.send(command).ok();
         result
     }
 }
@@ -205,78 +205,6 @@ impl Client {
         .await
     }
 
-    /// Makes `step` and `note` durable, and runs `check` during that sync. If `check` passes, it
-    /// marks the step as pending and signs it. Otherwise it restores the slot's previous note.
-    pub(crate) async fn log_step<T>(
-        &self,
-        step: Step,
-        mut note: Vec<u8>,
-        check: impl Future<Output = Result<T>>,
-    ) -> Result<(Arc<SignedStep>, T)> {
-        // It stays in memory until the slot's next step, and `borsh::to_vec` allocates 1 KiB.
-        note.shrink_to_fit();
-        let header = step.header;
-        let entry = self.shared.slots.get_or_insert_entry(header.slot);
-        let is_storing =
-            |operation: &Operation| matches!(operation, Operation::StoreRemoteSecret { .. });
-        let (checked_offer, previous_position) = {
-            let data = entry.data.lock();
-            (
-                find_needed_offer(&data),
-                find_covering_position(&data, &header, &note),
-            )
-        };
-        let record = Record::StepV3 {
-            step: step.clone(),
-            note,
-            checked_offer: checked_offer.filter(|_| step.operations.iter().any(is_storing)),
-        };
-        let (signature, checked) = join(self.append_record(&header, Some(&record)), async {
-            // The log writer was woken on this thread, and would otherwise wait for `check`.
-            yield_now().await;
-            check.await
-        })
-        .await;
-        let signature = signature?;
-        if checked.is_ok() {
-            self.load_record(record);
-        } else {
-            let previous = entry.data.lock().note.clone();
-            let previous = previous.map(|(header, note)| Record::NoteV1 { header, note });
-            self.append_record(&header, previous.as_ref()).await?;
-        }
-        let position = self.stream_missed_step(header.slot, &entry);
-        if checked.is_ok() {
-            (self
-                .shared
-                .step_stream
-                .wait_for_position(previous_position.unwrap_or(position)))
-            .await;
-        }
-        Ok((Arc::new(SignedStep { step, signature }), checked?))
-    }
-
-    /// Replaces the step record of the slot of `header`, and signs the request for `header`.
-    async fn append_record(
-        &self,
-        header: &StepHeader,
-        record: Option<&Record>,
-    ) -> Result<CoordinatorSignature> {
-        let log = self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
-        let (done, result) = oneshot::channel();
-        let write = encode_write(RecordKind::Step, header.slot, record);
-        self.stream_step_write(header.slot, &write);
-        let command = LogCommand::Append {
-            write,
-            digest: self.cluster().hash_request(header),
-            done,
-        };
-        log.commands
-            .send(command)
-            .map_err(|_| ClientError::from_shutdown())?;
-        Ok(result.await.map_err(|_| ClientError::from_shutdown())??)
-    }
-
     pub(crate) fn schedule_checkpoint(&self, slot: Slot) {
         let entry = self.shared.slots.get_or_insert_entry(slot);
         if !std::mem::replace(&mut entry.data.lock().is_checkpoint_scheduled, true) {
@@ -303,7 +231,7 @@ impl Client {
         Ok(())
     }
 
-    /// Commits all steps that arrived during the previous commit together, under one signature.
+    /// Signs all steps that arrived during the previous commit together, and then commits them.
     pub(crate) async fn run_log_writer(
         self,
         log: Arc<dyn StepLog>,
@@ -321,22 +249,17 @@ impl Client {
                 .await
                 .ok();
             let started_at = Instant::now();
-            let (mut writes, mut digests, mut appends, mut waiters) =
-                (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+            let (mut writes, mut signings, mut waiters) = (Vec::new(), Vec::new(), Vec::new());
             let mut is_flush = false;
             for command in commands {
                 match command {
-                    LogCommand::Append {
+                    LogCommand::Write {
                         write,
-                        digest,
+                        signing,
                         done,
                     } => {
                         writes.push(write);
-                        digests.push(digest);
-                        appends.push(done);
-                    }
-                    LogCommand::Write(write, done) => {
-                        writes.push(write);
+                        signings.extend(signing);
                         waiters.push(done);
                     }
                     LogCommand::Flush(done) => {
@@ -345,6 +268,7 @@ impl Client {
                     }
                 }
             }
+            self.sign_steps(signings);
             let deferred = self.take_deferred_writes(writes.len(), is_flush);
             has_backlog = deferred.len() >= MAX_DEFERRED_COUNT;
             for write in &deferred {
@@ -359,22 +283,21 @@ impl Client {
                     self.update_availability();
                 }
             }
-            let identity = &self.shared.options.identity;
-            let key = identity.public_identity();
-            for (done, attestation) in appends.into_iter().zip(identity.attest_batch(&digests)) {
-                done.send(
-                    result
-                        .clone()
-                        .map(|()| CoordinatorSignature { key, attestation }),
-                )
-                .ok();
-            }
             for done in waiters {
                 done.send(result.clone()).ok();
             }
             if self.has_standby_rate() && receiver.len() < MAX_STEP_COUNT {
                 sleep_until(started_at + HIGH_LOAD_COMMIT_INTERVAL).await;
             }
+        }
+    }
+
+    fn sign_steps(&self, signings: Vec<(Digest, oneshot::Sender<CoordinatorSignature>)>) {
+        let (digests, senders): (Vec<_>, Vec<_>) = signings.into_iter().unzip();
+        let identity = &self.shared.options.identity;
+        let key = identity.public_identity();
+        for (sender, attestation) in senders.into_iter().zip(identity.attest_batch(&digests)) {
+            sender.send(CoordinatorSignature { key, attestation }).ok();
         }
     }
 

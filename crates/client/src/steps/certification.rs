@@ -15,6 +15,7 @@ use crate::budgets::statements::StatementTally;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
 use crate::links::link::Waiter;
+use crate::log::steps::PendingSync;
 use crate::signing::vote_lock::LockedOutputs;
 use crate::steps::driver::StepDriver;
 use crate::steps::proposer::Round;
@@ -24,6 +25,8 @@ use crate::steps::tally::{RefusalClaim, StepTally};
 /// What the voters are asked for. Only the first round of votes uses `outputs` and `standby`.
 pub(super) struct VoteRequest {
     pub step: Arc<SignedStep>,
+    /// The sync of the step's record in the log, which the certificate waits for.
+    pub sync: PendingSync,
     pub statements: Arc<Vec<Vote>>,
     pub outputs: BTreeMap<VoterIndex, OutputRequest>,
     pub standby: Standby,
@@ -34,6 +37,7 @@ impl VoteRequest {
     pub fn without_outputs(step: Arc<SignedStep>, statements: Arc<Vec<Vote>>) -> Self {
         Self {
             step,
+            sync: PendingSync::default(),
             statements,
             outputs: BTreeMap::new(),
             standby: Standby::default(),
@@ -50,6 +54,17 @@ impl StepDriver {
         mut request: VoteRequest,
         state: &Arc<SlotState>,
     ) -> Result<(Exchange, LockedOutputs)> {
+        let result = self.run_rounds(&mut request, state).await;
+        // The slot's next step relies on this record, whatever has become of this one.
+        request.sync.wait_until_durable().await?;
+        result
+    }
+
+    async fn run_rounds(
+        &mut self,
+        request: &mut VoteRequest,
+        state: &Arc<SlotState>,
+    ) -> Result<(Exchange, LockedOutputs)> {
         let header = request.step.step.header;
         while self.get_step_count() == header.sequence
             && let Some(round) = self.proposer.plan_round(&header)
@@ -63,7 +78,7 @@ impl StepDriver {
                     Box::pin(self.collect_acceptances(&request.step.step, epoch, promises)).await?;
                 }
                 Round::Vote(decision) => {
-                    let votes = self.collect_votes(&mut request, decision, state).await?;
+                    let votes = self.collect_votes(request, decision, state).await?;
                     if let Some(votes) = votes {
                         return Ok(votes);
                     }
@@ -148,6 +163,7 @@ impl StepDriver {
                 return Ok(None);
             }
         }
+        request.sync.wait_until_durable().await?;
         let standby_devices = tally.list_standby_devices();
         let certified = Arc::new(CertifiedState {
             certificate: tally.into_certificate(),

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::error::{ClientError, Result};
 use crate::ledger_views::LinkVerifier;
+use crate::log::steps::SyncDeadline;
 use crate::signing::nonce_pool::LARGE_JOB_COUNT;
 use crate::signing::outputs::{CommitmentSubject, count_commitment_jobs};
 use crate::signing::vote_lock::PlannedSession;
@@ -136,6 +137,13 @@ impl StepDriver {
                 transition.check_peer_signatures().map(|()| transition)
             })
         };
+        // A lost note fails a forward back, but would fail a payment of ours for no reason of its route.
+        let deadline = match peer_check {
+            PeerCheck::AfterFailure if !transition.state.has_new_payment() => {
+                SyncDeadline::Certificate
+            }
+            _ => SyncDeadline::Proposal,
+        };
         let prepare = async {
             let transition = match peer_check {
                 PeerCheck::BeforeProposal => check_peer_signatures(transition).await?,
@@ -150,7 +158,8 @@ impl StepDriver {
             };
             Ok((transition, planned))
         };
-        let (step, (transition, planned)) = client.log_step(step, note, prepare).await?;
+        let (step, sync, (transition, planned)) =
+            client.log_step(step, note, deadline, prepare).await?;
         let state = transition.state.clone();
         let outputs = client.build_output_requests(
             is_locking && transition.effects.revoked_number.is_some(),
@@ -163,6 +172,7 @@ impl StepDriver {
         let proposed_at = Instant::now();
         let request = VoteRequest {
             step,
+            sync,
             statements,
             outputs,
             standby,

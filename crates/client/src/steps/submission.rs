@@ -64,8 +64,10 @@ impl Client {
         self.submit_with(request, PeerCheck::BeforeProposal).await
     }
 
-    /// [`Self::submit`] at less CPU time: once the channel is ready, the client verifies the peer's
-    /// signatures only if the step fails. The devices verify them before they vote.
+    /// [`Self::submit`] at less CPU time and latency. Once the channel is ready, the client verifies the
+    /// peer's signatures only if the step fails; the devices verify them before they vote. It also sends
+    /// the step while it syncs the log, and returns after both. A crash during the call can therefore
+    /// leave the step certified, and the log with the previous note.
     ///
     /// Invalid signatures give the same error, but the voters are then locked on the step. The
     /// channel takes no further step, and the caller must force close it.

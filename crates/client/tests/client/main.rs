@@ -18,6 +18,7 @@ mod history;
 mod ledger_views;
 mod measurements;
 mod outdated_steps;
+mod overlapped_log;
 mod points;
 mod preimages;
 mod receipts;

@@ -43,6 +43,8 @@ pub enum DirectedRun {
         /// Whether some follow a long partition of the link. Otherwise some lose the active disk.
         may_detach: bool,
     },
+    /// A lone node under load crashes repeatedly, each time with steps that the voters have and its log lacks.
+    CrashesBeforeLogSync,
     /// The data log fills up while the standby is down.
     FullDataLog,
     /// Device 0 has `dormant = true`.
@@ -140,6 +142,7 @@ impl System {
             DirectedRun::SwitchBackToLoggedPaymentRecord => {
                 self.switch_back_to_logged_record().await
             }
+            DirectedRun::CrashesBeforeLogSync => self.crash_before_log_syncs().await,
             DirectedRun::FullDataLog => self.fill_data_log().await,
             DirectedRun::EarlyCensorship => self.censor_early_claim().await,
             DirectedRun::HtlcAfterBlock => {

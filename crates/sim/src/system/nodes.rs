@@ -59,6 +59,8 @@ struct Host {
     log: Arc<MemoryLog>,
     /// An earlier content of the log.
     log_backup: MemoryLog,
+    /// See [`Nodes::stall_log`].
+    log_stall: CancellationToken,
     /// The invoices, their receipts and the payments.
     payment_store: Arc<PaymentStore>,
     /// Whether a node has listed the history that this disk has.
@@ -71,6 +73,9 @@ struct Host {
 struct SlowLog {
     log: Arc<MemoryLog>,
     is_written_first: bool,
+    sync_duration: Duration,
+    /// Once it is cancelled, no further commit starts.
+    stall: CancellationToken,
 }
 
 impl Nodes {
@@ -134,10 +139,7 @@ impl Nodes {
             return Ok(());
         }
         let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
-        let log = Arc::new(SlowLog {
-            log: self.hosts[host].borrow().log.clone(),
-            is_written_first: simulation.draw_bool(0.5),
-        });
+        let log = self.build_slow_log(host);
         let follower = simulation.start_follower(Some(LedgerHost::Node(host)), &token);
         let identity = self.get_identity();
         if !self.hosts[host].borrow().has_history && self.router.is_none() {
@@ -184,6 +186,23 @@ impl Nodes {
         handle
     }
 
+    fn build_slow_log(&self, host: usize) -> Arc<SlowLog> {
+        let (plan, host) = (&self.simulation.plan, self.hosts[host].borrow());
+        // A sync that outlasts a round lets most crashes lose a step that the voters have.
+        let is_slow = plan.directed_run.is_none() && plan.seed % 4 == 3;
+        Arc::new(SlowLog {
+            log: host.log.clone(),
+            is_written_first: self.simulation.draw_bool(0.5),
+            sync_duration: Duration::from_millis(if is_slow { 20 } else { 2 }),
+            stall: host.log_stall.clone(),
+        })
+    }
+
+    /// Lets no commit of the log on `host` start until the next crash.
+    pub fn stall_log(&self, host: usize) {
+        self.hosts[host].borrow().log_stall.cancel();
+    }
+
     /// Selects whether the gateway's user cancels and replays calls.
     pub fn set_call_faults(&self, is_enabled: bool) {
         (self.router.iter()).for_each(|router| router.disturbs_calls.set(is_enabled));
@@ -201,7 +220,7 @@ impl Nodes {
         } else if self.simulation.draw_bool(0.5) {
             host.log_backup = log.take_snapshot();
         }
-        host.log = Arc::new(log);
+        (host.log, host.log_stall) = (Arc::new(log), CancellationToken::new());
         let store = host.payment_store.copy_from_memory();
         host.payment_store = Arc::new(store.expect("the store is in memory"));
     }
@@ -414,13 +433,14 @@ impl StepLog for SlowLog {
     }
 
     fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {
-        let delays_ms = if self.is_written_first {
-            [0, 2]
-        } else {
-            [2, 0]
+        let [before, after] = match self.is_written_first {
+            true => [Duration::ZERO, self.sync_duration],
+            false => [self.sync_duration, Duration::ZERO],
         };
-        let [before, after] = delays_ms.map(Duration::from_millis);
         Box::pin(async move {
+            if self.stall.is_cancelled() {
+                std::future::pending::<()>().await;
+            }
             tokio::time::sleep(before).await;
             self.log.commit(writes).await?;
             tokio::time::sleep(after).await;

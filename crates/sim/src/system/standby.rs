@@ -24,6 +24,7 @@ use super::peers::PEER_COUNT;
 use super::{OpenChannel, System};
 use crate::{Property, Violation};
 
+const UNSYNCED_CRASH_COUNT: u32 = 10;
 const EXPIRY_GAP_BLOCKS: u32 = 40;
 /// Each HTLC adds its payment id, so that no two entries are equal.
 const AMOUNT_MSAT: u64 = 8_000_000;
@@ -138,6 +139,21 @@ impl System {
         let _pair = self.promote(standby, 1 - pair.host).await?;
         self.wait_until_idle().await?;
         self.check_history(&load).await
+    }
+
+    /// Leaves a lone node's log one step behind the voters, as a standby's can be, and compares the history.
+    pub(super) async fn crash_before_log_syncs(self: &Rc<Self>) -> Result<(), Violation> {
+        let (simulation, load) = (&self.simulation, Rc::new(RefCell::new(Load::default())));
+        for _ in 0..UNSYNCED_CRASH_COUNT {
+            self.send_load(&load, simulation.draw_range(200..=900))
+                .await;
+            self.nodes.stall_log(0);
+            self.send_load(&load, simulation.draw_range(0..=100)).await;
+            self.nodes.crash_node(0, false);
+            self.nodes.start_node(0).await?;
+        }
+        self.finish_load(&load, false).await?;
+        self.check_history(&load.take()).await
     }
 
     /// Fills the data log while the standby is down.

@@ -36,6 +36,19 @@ fn merge_restores_the_exact_history_after_detached_takeovers() {
     check_takeovers(true);
 }
 
+#[test]
+fn lone_node_has_the_exact_history_after_crashes_before_its_log_syncs() {
+    for seed in 0..read_count("LNQUORUM_TAKEOVER_SEEDS", 1) {
+        let outcome = run_directed_seed(DirectedRun::CrashesBeforeLogSync, seed.into());
+        assert!(
+            outcome.violation.is_none(),
+            "seed {seed}: {:?}",
+            outcome.violation
+        );
+        assert!(outcome.event_counts["standby/compared entries"] >= 20);
+    }
+}
+
 fn check_run(run: DirectedRun) {
     let outcome = run_directed_seed(run, 0);
     assert!(outcome.violation.is_none(), "{:?}", outcome.violation);

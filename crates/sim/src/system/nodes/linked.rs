@@ -6,7 +6,7 @@ use lnquorum_client::{HostLink, StepFollower, WarmStart};
 use lnquorum_node::{NodeHandle, NodeParts, NodeRecords, NodeStandby};
 use lnquorum_setup::NodeLimits;
 
-use super::{Nodes, SlowLog};
+use super::Nodes;
 use crate::process::Process;
 use crate::rpc::LedgerHost;
 use crate::{Property, Violation};
@@ -107,12 +107,5 @@ impl Nodes {
         };
         self.hosts[host].borrow_mut().process = Some(process);
         Ok(handle)
-    }
-
-    fn build_slow_log(&self, host: usize) -> Arc<SlowLog> {
-        Arc::new(SlowLog {
-            log: self.hosts[host].borrow().log.clone(),
-            is_written_first: self.simulation.draw_bool(0.5),
-        })
     }
 }

@@ -1,0 +1,29 @@
+# Sending a step while the log syncs it
+
+## Problem
+
+The node synced each step to its log, and only then sent it. That took 2.6 ms of a step of 39.1 ms, and the p99 of an update is three steps.
+[An earlier attempt](round-latency.md#rejected) was rejected, because a restarted node could propose a second step to voters that were locked on the first.
+[Decisions](step-decisions.md) have since removed that: a new process asks for promises, and finds the step that its log lacks.
+
+## Design
+
+A crash can now leave the log one step behind the voters. That is exactly what an attached standby may lack, so the rules of [the standby](standby-data.md) carry over.
+
+| Concern | Rule |
+|---|---|
+| outputs | The driver builds the certificate only after the sync. So no peer message, event, checkpoint or step of another slot can precede it, and no call site needs a check. |
+| a second crash | A step whose parent's note is missing waits for its own sync, as it waits for the standby. The log is never two steps behind. |
+| the history | An entry is in the note of the fulfilling step, which is durable before the removing step is sent. If that note is lost, the state still has the fulfilled HTLC. |
+| the standby's stream | Unchanged: a write was already streamed before its sync. |
+| offer statements | Each signer stores its own, so a successor reads them from the voters. |
+| the data log, receipts, tables, openings, our own payments and the gateway | They still sync first. None is on a forward's path, and the gateway's note makes a repeated call idempotent. |
+
+**The cost** is that a crash loses the onions of the steps in the current and the next commit, a few milliseconds of traffic. Those forwards fail back, where they used to continue.
+
+**Signatures.** The log's writer signed each commit's steps together, after the commit. It now signs before the commit, so the batches keep their size. Below 1,500 steps a second and 128 active steps,
+a step signs itself, because the wait for the next commit was 1.8 of the 2.6 ms.
+
+## Tests
+
+`CrashesBeforeLogSync` stalls a lone node's log under load, crashes it ten times, and compares the history with what the peers saw. A quarter of all generated seeds now have a sync of 20 ms, which outlasts a round.

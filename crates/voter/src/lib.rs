@@ -12,6 +12,7 @@ mod daemon;
 mod erasure;
 mod error;
 mod fair_queue;
+mod frame_order;
 mod history;
 mod interceptor;
 mod metrics;

@@ -10,6 +10,7 @@ use lnquorum_protocol::{InvalidRequest, Refusal, Request, Response, count_encode
 use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveError, SendError};
 use tokio::sync::Semaphore;
 
+use crate::frame_order::move_certificates_last;
 use crate::service::{Job, JobScheduler, Origin, SenderSlot, Service};
 use crate::timing::JobTiming;
 use crate::worker::is_bulk_request;
@@ -98,6 +99,7 @@ fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<SenderSlot>, Job)>) {
             .iter()
             .filter(|(_, job)| matches!(job.request, Request::Propose { .. }));
         (service.replies).update_schedule(|schedule, _| schedule.expect_votes(votes.count()));
+        move_certificates_last(jobs, |(_, job)| &job.request);
         service.update_jobs.push_jobs(jobs.drain(..));
     }
 }

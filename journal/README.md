@@ -114,6 +114,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [The pace of warming](warming.md)
 - [Devices that stand by](standby-devices.md)
 - [What a round costs above its floor](round-latency.md)
+- [Sending a step while the log syncs it](overlapped-log.md)
 - [Waiting for the peer's messages, with merged steps](merged-step-latency.md)
 - [Bytes written](bytes-written.md)
 - [A channel with 966 HTLCs, and the cost of the simulated peers](full-channel.md)

@@ -1,10 +1,11 @@
-//! Two models of budgets, with 7 voters and quorums of 5. Two voters sign everything, so a quorum needs 3 of
+//! Models of budgets, with 7 voters and quorums of 5. Two voters sign everything, so a quorum needs 3 of
 //! the 5 honest ones. The node orders all messages, hides certificates and keeps statements forever.
 //!
 //! [`binding`] assumes what [`closing`] checks: a budget that a watchtower can select does not end off chain.
 
 pub mod binding;
 pub mod closing;
+pub mod early_offer;
 
 const HONEST_VOTER_COUNT: usize = 5;
 

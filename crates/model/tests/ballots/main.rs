@@ -4,6 +4,7 @@
 mod budgets;
 mod counterexamples;
 mod decisions;
+mod early_offer;
 mod exhaustive;
 mod forwards;
 mod instances;

@@ -55,6 +55,11 @@ Credits are local, so a device that is down or catches up from a state misses so
 
 A credit is now the maximum of what a voter sees and adopts. With a sum, it would count a return twice. The same exchange tells the node how large the next part can be.
 
+## Time
+
+With debug builds on a busy machine, a 3-of-5 cluster, a limit of 10,000 sat and one peer, 2,000,000 sat took 203 parts and 33 s. The next two runs took 174 and 210 ms a part, with up to 600 charges in the table.
+The node was then killed during five rebalances. Each time its balances had fallen only by the fees, and the next rebalance had the rest of the limit.
+
 ## Model
 
 `crates/model/src/rebalancing.rs` has three parts, two incoming HTLCs and two honest devices, and 391,187 states. Each of eight changed rules gives a loss above the limit, in 4 to 15 actions.

@@ -6,6 +6,7 @@ use lnquorum_protocol::ledger::LedgerView;
 
 use super::{Annotation, ChannelHandle, ChannelTask, Interruption};
 use crate::node::Node;
+use crate::routing::Hop;
 
 /// What the node adds to the devices' `min_expiry_gap_blocks`.
 const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
@@ -51,6 +52,18 @@ impl ChannelHandle {
     pub fn get_inbound_route(&self, node: &Node) -> Option<(ShortChannelId, ForwardingTerms)> {
         let annotation = Annotation::load(&node.client, self.slot);
         Some((self.select_peer_alias(&annotation), annotation.peer_terms?))
+    }
+
+    /// Returns the last hop of a route to the node over this channel. Without the peer's terms, a sender
+    /// learns them from a failure.
+    pub fn build_inbound_hop(&self, node: &Node) -> Option<Hop> {
+        let annotation = Annotation::load(&node.client, self.slot);
+        let peer_id = Point::from_compressed(&self.setup.peer_id).ok()?;
+        let alias = self.select_peer_alias(&annotation);
+        Some(match &annotation.peer_terms {
+            Some(terms) => Hop::from_terms(peer_id, alias, terms),
+            None => Hop::new(peer_id, alias),
+        })
     }
 
     /// Signs the node's update for `short_channel_id`.

@@ -8,7 +8,6 @@ use bitcoin::Network;
 use bitcoin::hashes::{Hash, sha256};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::invoice::{InvoiceBuilder, PaymentSecret, RouteHint, get_currency};
-use lnquorum_crypto::Point;
 
 use super::InvoiceTerms;
 use super::commands::{find_invoice, store_invoice};
@@ -104,10 +103,8 @@ fn select_hints(node: &Node) -> Vec<Hop> {
         },
     ));
     channels.sort_by_key(|(rank, handle)| (*rank, handle.slot));
-    let hops = channels.into_iter().filter_map(|(_, handle)| {
-        let (short_channel_id, terms) = handle.get_inbound_route(node)?;
-        let peer_id = Point::from_compressed(&handle.setup.peer_id).ok()?;
-        Some(Hop::from_terms(peer_id, short_channel_id, &terms))
-    });
+    let hops = channels
+        .into_iter()
+        .filter_map(|(_, handle)| handle.build_inbound_hop(node));
     hops.take(MAX_HINT_COUNT).collect()
 }

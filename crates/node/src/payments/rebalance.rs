@@ -10,7 +10,6 @@ use std::time::Duration;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::wire::PaymentData;
 use lnquorum_client::SpendingAllowance;
-use lnquorum_crypto::Point;
 use lnquorum_protocol::{Backing, MAX_CHARGE_COUNT, build_return_preimage};
 
 use super::attempts::{
@@ -20,7 +19,7 @@ use super::attempts::{
 use crate::channel::ChannelHandle;
 use crate::control::{ChannelSummary, ControlError, RebalanceReceipt, RebalanceRequest};
 use crate::node::Node;
-use crate::routing::{Hop, PlannedPart, Router, add_fees, subtract_fees};
+use crate::routing::{PlannedPart, Router, add_fees, subtract_fees};
 
 /// The most parts of one command. Each takes an entry of the allowance table for a day.
 const MAX_PART_COUNT: usize = 256;
@@ -101,23 +100,17 @@ impl<'a> Rebalance<'a> {
                 "amount_msat is {amount_msat}, but our balance in --from is {spendable_msat} msat, and the peer's in --to is {receivable_msat}"
             ));
         }
-        let (short_channel_id, terms) = incoming.get_inbound_route(node).ok_or_else(|| {
-            ControlError::Unavailable(
-                "the peer of --to has not sent its terms for forwarding to this node".into(),
-            )
-        })?;
-        let last_id = Point::from_compressed(&to.peer_id)
-            .map_err(|error| ControlError::Refused(error.to_string()))?;
-        let path = [
-            request.route,
-            vec![Hop::from_terms(last_id, short_channel_id, &terms)],
-        ]
-        .concat();
-        if path[0].node_id.to_compressed() != from.peer_id {
+        let path = Vec::from_iter(
+            request
+                .route
+                .into_iter()
+                .chain(incoming.build_inbound_hop(node)),
+        );
+        if path.first().map(|hop| hop.node_id.to_compressed()) != Some(from.peer_id) {
             return refuse(format!(
                 "this node has no gossip, so --route must name the hops from node {} to node {}",
                 hex::encode(from.peer_id),
-                last_id.0
+                hex::encode(to.peer_id)
             ));
         }
         let own_id = node.node_key.get_node_id().to_compressed();
@@ -185,7 +178,7 @@ impl<'a> Rebalance<'a> {
             ControlError::Refused(match is_limit_at_fault {
                 true => format!(
                     "rule daily_limit: {} sat of daily_spending_limit_sat are left, which cannot move {remaining_msat} msat in \
-                     {max_part_count} parts; each part must fit that rest until it has returned",
+                     {max_part_count} parts; raise that limit, or lower --amount-msat",
                     available_msat / 1000
                 ),
                 false => format!("{max_part_count} more parts of {} msat cannot move {remaining_msat} msat", part.amount_msat),

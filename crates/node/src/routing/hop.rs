@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fee_policy::FeePolicy;
 
-/// The expiry delta of a hop whose text has none. lnd's default, 80, is the largest common one.
+/// The expiry delta of a hop whose terms are unknown. lnd's default, 80, is the largest common one.
 const DEFAULT_EXPIRY_DELTA_BLOCKS: u16 = 80;
 
 /// A node, and the channel over which it forwards. Its text form is `NODE_ID/SHORT_CHANNEL_ID`, optionally
@@ -25,6 +25,16 @@ pub struct Hop {
 }
 
 impl Hop {
+    /// Returns a hop whose terms are unknown.
+    pub(crate) fn new(node_id: Point, short_channel_id: ShortChannelId) -> Self {
+        Self {
+            node_id,
+            short_channel_id,
+            fee: FeePolicy::default(),
+            expiry_delta_blocks: DEFAULT_EXPIRY_DELTA_BLOCKS,
+        }
+    }
+
     pub(crate) fn from_terms(
         node_id: Point,
         short_channel_id: ShortChannelId,
@@ -103,20 +113,19 @@ impl FromStr for Hop {
         let fields = Vec::from_iter(text.split('/').map(str::trim));
         let parse_hop = || {
             let (&[node_id, short_channel_id], terms) = fields.split_first_chunk()?;
-            let (base_msat, proportional_ppm, expiry_delta_blocks) = match terms {
-                [] => (0, 0, DEFAULT_EXPIRY_DELTA_BLOCKS),
-                [base, ppm, delta] => (base.parse().ok()?, ppm.parse().ok()?, delta.parse().ok()?),
-                _ => return None,
-            };
-            Some(Self {
-                node_id: Point(node_id.parse().ok()?),
-                short_channel_id: short_channel_id.parse().ok()?,
-                fee: FeePolicy {
-                    base_msat,
-                    proportional_ppm,
-                },
-                expiry_delta_blocks,
-            })
+            let hop = Self::new(Point(node_id.parse().ok()?), short_channel_id.parse().ok()?);
+            match terms {
+                [] => Some(hop),
+                [base_text, ppm_text, delta_text] => Some(Self {
+                    fee: FeePolicy {
+                        base_msat: base_text.parse().ok()?,
+                        proportional_ppm: ppm_text.parse().ok()?,
+                    },
+                    expiry_delta_blocks: delta_text.parse().ok()?,
+                    ..hop
+                }),
+                _ => None,
+            }
         };
         parse_hop().ok_or_else(|| {
             format!("expected NODE_ID/SHORT_CHANNEL_ID or NODE_ID/SHORT_CHANNEL_ID/BASE_MSAT/PPM/EXPIRY_DELTA, got {text:?}")

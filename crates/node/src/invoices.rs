@@ -672,6 +672,30 @@ mod tests {
     use crate::{NodeRecords, PaymentStore};
 
     #[test]
+    fn parts_need_the_secret_and_one_sufficient_total() {
+        let build_data = |secret_byte, total_msat| PaymentData {
+            payment_secret: [secret_byte; 32],
+            total_msat,
+        };
+        let invoices = Invoices::default();
+        invoices.insert_return([1; 32], build_data(2, 100));
+        let (_, mut entry) = invoices.entries.lock().pop_first().unwrap();
+        let list_verdicts = |entry: &Entry| {
+            [(2, 100), (2, 101), (2, 99), (3, 100)].map(|(secret_byte, total_msat)| {
+                entry.accepts_payment_data(Some(build_data(secret_byte, total_msat)))
+            })
+        };
+        assert!(!entry.accepts_payment_data(None));
+        assert_eq!(list_verdicts(&entry), [true, true, false, false]);
+        let source = Source {
+            slot: 1,
+            htlc_id: 0,
+        };
+        (entry.status, entry.promised_msat) = (Status::Open(vec![(source, 50)]), 101);
+        assert_eq!(list_verdicts(&entry), [false, true, false, false]);
+    }
+
+    #[test]
     fn stored_formats_have_the_preimage_and_amount_of_an_invoice() {
         let hash_text = &read_expected_values()["invoice_hash"];
         let payment_hash: [u8; 32] = hex::serde::deserialize(hash_text).unwrap();

@@ -4,6 +4,8 @@
 use std::path::Path;
 use std::process::Command;
 
+use lnquorum_protocol::Act;
+use lnquorum_setup::ProposalFile;
 use lnquorum_testkit::cluster::{Child, limit_thread_pools};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -295,6 +297,29 @@ fn three_nodes_pay_and_rebalance_and_refuse_what_exceeds_a_limit() {
         output.contains(r#""tea\"\n  amount 1\u{1b}[2K\u{202e}""#),
         "{output}"
     );
+
+    // A hostile proposer shows that invoice, and names another hash or amount for the voters.
+    let path = triangle.root.path().join("text.proposal");
+    let original = ProposalFile::parse(&std::fs::read(&path).unwrap(), "text.proposal").unwrap();
+    for (hash_mask, extra_msat, expected_text) in [
+        (1, 0, "payment_hash is not that of the invoice"),
+        (
+            0,
+            1,
+            "amount_msat is 1001, but the invoice is for 1000 msat",
+        ),
+    ] {
+        let mut file = original.clone();
+        if let Act::PayInvoice { payment, .. } = &mut file.approval.proposal.act {
+            payment.payment_hash[0] ^= hash_mask;
+            payment.amount_msat += extra_msat;
+        }
+        file.save(&path).unwrap();
+        triangle.assert_refused(
+            "approval approve --dir alice/device1 --yes text.proposal",
+            expected_text,
+        );
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::{
     ChannelContext, ChannelError, CommitmentFormat, CommitmentKeys, HtlcKeys, OutputKind, Side,
     get_shared_anchor_script, is_htlc_trimmed,
     scripts::{HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree},
-    taproot::{TaprootTree, hash_leaf},
+    taproot::{PlannedKey, TaprootTree, hash_leaf},
 };
 
 /// The most HTLCs that one party can have offered on a commitment of any format.
@@ -131,6 +131,8 @@ struct PlannedOutput {
     kind: OutputKind,
     /// For an HTLC, the leaf that its second-level transaction spends.
     second_level_leaf: Option<TapLeafHash>,
+    /// With a key, the script of `output` is empty until [`complete_scripts`].
+    key: Option<PlannedKey>,
 }
 
 impl PlannedOutput {
@@ -142,15 +144,15 @@ impl PlannedOutput {
             },
             kind,
             second_level_leaf: None,
+            key: None,
         }
     }
 
-    fn from_tree(
-        kind: OutputKind,
-        amount_sat: u64,
-        tree: &TaprootTree,
-    ) -> Result<Self, ChannelError> {
-        Ok(Self::new(kind, amount_sat, tree.build_script_pubkey()?))
+    fn from_tree(kind: OutputKind, amount_sat: u64, tree: &TaprootTree) -> Self {
+        Self {
+            key: Some(tree.plan_output_key()),
+            ..Self::new(kind, amount_sat, ScriptBuf::new())
+        }
     }
 
     /// BIP 69 order, then the expiry. The id only makes the order of identical HTLCs deterministic.
@@ -181,24 +183,31 @@ impl ChannelContext {
         let format = parameters.format;
         let untrimmed = self.list_untrimmed_htlcs(content);
         let point = &content.per_commitment_point;
-        let keys = CommitmentKeys::derive(parameters, owner, point)?;
-        let htlc_keys = (!untrimmed.is_empty())
-            .then(|| HtlcKeys::derive(parameters, point))
-            .transpose()?;
+        let (keys, htlc_keys) = match untrimmed.is_empty() {
+            true => (CommitmentKeys::derive(parameters, owner, point)?, None),
+            false => CommitmentKeys::derive_with_htlc_keys(parameters, owner, point)
+                .map(|(keys, htlc_keys)| (keys, Some(htlc_keys)))?,
+        };
 
-        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len())?;
+        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len());
         if let Some(htlc_keys) = &htlc_keys {
-            planned.extend(plan_htlc_outputs(
-                format, owner, &keys, htlc_keys, &untrimmed,
-            )?);
+            planned.extend(map_htlcs(&untrimmed, |htlc| {
+                let tree = build_htlc_tree(format, owner, &keys, htlc_keys, &htlc.as_terms());
+                PlannedOutput {
+                    second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
+                    ..PlannedOutput::from_tree(
+                        OutputKind::Htlc(**htlc),
+                        htlc.amount_msat / 1000,
+                        &tree,
+                    )
+                }
+            }));
         }
-        self.add_anchors(&mut planned, owner, &keys)?;
-        let second_level_script = htlc_keys
-            .map(|_| {
-                build_second_level_tree(&keys, parameters.get_contest_delay(owner))
-                    .build_script_pubkey()
-            })
-            .transpose()?;
+        self.add_anchors(&mut planned, owner, &keys);
+        let second_level_key = htlc_keys.map(|_| {
+            build_second_level_tree(&keys, parameters.get_contest_delay(owner)).plan_output_key()
+        });
+        let second_level_script = complete_scripts(&mut planned, second_level_key)?;
         // The anchors exceed the funding amount if the funder's balance does not cover them.
         self.check_total_msat(
             planned
@@ -305,7 +314,7 @@ impl ChannelContext {
         content: &CommitmentContent,
         keys: &CommitmentKeys,
         untrimmed_htlc_count: usize,
-    ) -> Result<Vec<PlannedOutput>, ChannelError> {
+    ) -> Vec<PlannedOutput> {
         let (parameters, owner) = (self.parameters(), content.owner);
         let funder_cost_sat = parameters
             .format
@@ -334,7 +343,7 @@ impl ChannelContext {
                 OutputKind::ToLocal,
                 amount_sat,
                 &tree,
-            )?);
+            ));
         }
         if let Some(amount_sat) = to_remote_sat {
             planned.push(PlannedOutput::new(
@@ -343,16 +352,11 @@ impl ChannelContext {
                 self.build_to_remote_script(owner),
             ));
         }
-        Ok(planned)
+        planned
     }
 
     /// Adds the anchors to `planned`, which has all other outputs of a commitment of `owner`.
-    fn add_anchors(
-        &self,
-        planned: &mut Vec<PlannedOutput>,
-        owner: Side,
-        keys: &CommitmentKeys,
-    ) -> Result<(), ChannelError> {
+    fn add_anchors(&self, planned: &mut Vec<PlannedOutput>, owner: Side, keys: &CommitmentKeys) {
         let values = planned.iter().map(|planned| planned.output.value.to_sat());
         let unassigned_sat = values.fold(self.parameters().funding_sat, u64::saturating_sub);
         let [owner_has_stake, counterparty_has_stake] = [OutputKind::ToRemote, OutputKind::ToLocal]
@@ -373,7 +377,7 @@ impl ChannelContext {
                 }
                 Some(side) if side == owner => {
                     let tree = build_anchor_tree(&keys.delayed_key.key);
-                    PlannedOutput::from_tree(OutputKind::Anchor(side), amount_sat, &tree)?
+                    PlannedOutput::from_tree(OutputKind::Anchor(side), amount_sat, &tree)
                 }
                 Some(side) => {
                     let script = self.build_counterparty_anchor_script(owner);
@@ -381,7 +385,6 @@ impl ChannelContext {
                 }
             });
         }
-        Ok(())
     }
 }
 
@@ -438,32 +441,27 @@ fn build_htlc_transactions(
     htlc_outputs.map(build_transaction).collect()
 }
 
-/// Runs in parallel if `htlcs` fill more than one task.
-fn plan_htlc_outputs(
-    format: CommitmentFormat,
-    owner: Side,
-    keys: &CommitmentKeys,
-    htlc_keys: &HtlcKeys,
-    htlcs: &[&Htlc],
-) -> Result<Vec<PlannedOutput>, ChannelError> {
-    let plan_outputs = |htlcs: &[&Htlc]| -> Result<Vec<_>, ChannelError> {
-        let build_tree =
-            |htlc: &&Htlc| build_htlc_tree(format, owner, keys, htlc_keys, &htlc.as_terms());
-        let trees = Vec::from_iter(htlcs.iter().map(build_tree));
-        let scripts = TaprootTree::build_script_pubkeys(&trees)?;
-        let outputs =
-            (htlcs.iter().zip(&trees).zip(scripts)).map(|((htlc, tree), script)| PlannedOutput {
-                second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
-                ..PlannedOutput::new(OutputKind::Htlc(**htlc), htlc.amount_msat / 1000, script)
-            });
-        Ok(outputs.collect())
+/// Sets the script of each of `planned` that has a key, and returns that of `second_level_key`. The
+/// tweaks are one batch, or several in parallel if they fill more than one task.
+fn complete_scripts(
+    planned: &mut [PlannedOutput],
+    second_level_key: Option<PlannedKey>,
+) -> Result<Option<ScriptBuf>, ChannelError> {
+    let keys = planned.iter().filter_map(|planned| planned.key);
+    let keys = Vec::from_iter(keys.chain(second_level_key));
+    let batches = match keys.len() <= HTLCS_PER_TASK {
+        true => vec![PlannedKey::build_script_pubkeys(&keys)?],
+        false => (keys
+            .par_chunks(HTLCS_PER_TASK)
+            .map(PlannedKey::build_script_pubkeys))
+        .collect::<Result<_, _>>()?,
     };
-    if htlcs.len() <= HTLCS_PER_TASK {
-        return plan_outputs(htlcs);
+    let mut scripts = batches.into_iter().flatten();
+    let pending = planned.iter_mut().filter(|planned| planned.key.is_some());
+    for (planned, script) in pending.zip(&mut scripts) {
+        planned.output.script_pubkey = script;
     }
-    let chunks = htlcs.par_chunks(HTLCS_PER_TASK).map(plan_outputs);
-    let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
-    Ok(chunks.into_iter().flatten().collect())
+    Ok(scripts.next())
 }
 
 /// Maps one item per HTLC in order, in parallel if there are many.

@@ -89,9 +89,20 @@ impl SigningKey {
 impl DerivedKey {
     /// Derives the key of `basepoint` for `per_commitment_point`.
     pub fn derive(basepoint: &Point, per_commitment_point: &Point) -> Result<Self, ChannelError> {
-        let tweak = hash_points(per_commitment_point, basepoint);
-        let key = basepoint.add_tweak(&tweak)?;
-        Ok(Self { key, tweak })
+        Self::derive_batch([basepoint], per_commitment_point).map(|[key]| key)
+    }
+
+    /// [`Self::derive`] for each of `basepoints`.
+    fn derive_batch<const COUNT: usize>(
+        basepoints: [&Point; COUNT],
+        per_commitment_point: &Point,
+    ) -> Result<[Self; COUNT], ChannelError> {
+        let pairs = basepoints.map(|point| (*point, hash_points(per_commitment_point, point)));
+        let keys = Point::add_tweaks(pairs)?;
+        Ok(std::array::from_fn(|index| Self {
+            key: keys[index],
+            tweak: pairs[index].1,
+        }))
     }
 
     /// Describes this key, which was derived from `basepoint`, as the signer of a script path.
@@ -117,6 +128,29 @@ impl CommitmentKeys {
             delayed_key: DerivedKey::derive(basepoint, per_commitment_point)?,
         })
     }
+
+    /// [`Self::derive`] and [`HtlcKeys::derive`], with one batch of tweaks.
+    pub(crate) fn derive_with_htlc_keys(
+        parameters: &ChannelParameters,
+        owner: Side,
+        per_commitment_point: &Point,
+    ) -> Result<(Self, HtlcKeys), ChannelError> {
+        let basepoints = [
+            &parameters.get_keys(owner).delayed_payment_basepoint,
+            &parameters.local_keys.htlc_basepoint,
+            &parameters.remote_keys.htlc_basepoint,
+        ];
+        let [delayed_key, local, remote] =
+            DerivedKey::derive_batch(basepoints, per_commitment_point)?;
+        let revocation_key = derive_revocation_key(parameters, owner, per_commitment_point)?;
+        Ok((
+            Self {
+                revocation_key,
+                delayed_key,
+            },
+            HtlcKeys { local, remote },
+        ))
+    }
 }
 
 impl HtlcKeys {
@@ -125,15 +159,9 @@ impl HtlcKeys {
         parameters: &ChannelParameters,
         per_commitment_point: &Point,
     ) -> Result<Self, ChannelError> {
-        let pairs = [&parameters.local_keys, &parameters.remote_keys].map(|keys| {
-            let basepoint = keys.htlc_basepoint;
-            (basepoint, hash_points(per_commitment_point, &basepoint))
-        });
-        let keys = Point::add_tweaks(pairs)?;
-        let [local, remote] = [0, 1].map(|index| DerivedKey {
-            key: keys[index],
-            tweak: pairs[index].1,
-        });
+        let basepoints =
+            [&parameters.local_keys, &parameters.remote_keys].map(|keys| &keys.htlc_basepoint);
+        let [local, remote] = DerivedKey::derive_batch(basepoints, per_commitment_point)?;
         Ok(Self { local, remote })
     }
 

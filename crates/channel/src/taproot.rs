@@ -19,6 +19,22 @@ pub(crate) struct TaprootTree {
     pub second_leaf: Option<ScriptBuf>,
 }
 
+/// An output key whose tweak is not yet applied, so that several can share one batch.
+#[derive(Clone, Copy)]
+pub(crate) struct PlannedKey {
+    internal_key: Point,
+    tweak: [u8; 32],
+}
+
+impl PlannedKey {
+    /// Returns the output script of each of `keys`.
+    pub fn build_script_pubkeys(keys: &[Self]) -> Result<Vec<ScriptBuf>, ChannelError> {
+        let output_keys = Point::add_tweaks(keys.iter().map(|key| (key.internal_key, key.tweak)))?;
+        let build_script = |key| build_p2tr_script(&serialize_x_only(key));
+        Ok(output_keys.iter().map(build_script).collect())
+    }
+}
+
 impl TaprootTree {
     pub fn compute_merkle_root(&self) -> [u8; 32] {
         let first = TapNodeHash::from(hash_leaf(&self.first_leaf));
@@ -40,14 +56,12 @@ impl TaprootTree {
         )))
     }
 
-    /// [`Self::build_script_pubkey`] for each of `trees`.
-    pub fn build_script_pubkeys(trees: &[Self]) -> Result<Vec<ScriptBuf>, ChannelError> {
-        let output_keys = Point::add_tweaks(trees.iter().map(|tree| {
-            let tweak = compute_tap_tweak(&tree.internal_key, Some(&tree.compute_merkle_root()));
-            (to_even_y(&tree.internal_key), tweak)
-        }))?;
-        let build_script = |key| build_p2tr_script(&serialize_x_only(key));
-        Ok(output_keys.iter().map(build_script).collect())
+    /// The hashes of [`Self::build_script_pubkey`], without its curve operation.
+    pub fn plan_output_key(&self) -> PlannedKey {
+        PlannedKey {
+            internal_key: to_even_y(&self.internal_key),
+            tweak: compute_tap_tweak(&self.internal_key, Some(&self.compute_merkle_root())),
+        }
     }
 
     /// Returns the control block that reveals `leaf`, which is one of this tree's leaves.

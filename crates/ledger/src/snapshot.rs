@@ -22,6 +22,11 @@ const FORMAT_VERSION: i64 = 1;
 const MIN_STORE_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval is at least this many times the duration of a write.
 const STORE_INTERVAL_FACTOR: u32 = 50;
+/// Each write replaces the whole file. So a small change waits this long for each entry beyond a small index, about
+/// half an hour with 100,000 channels, or for this many blocks.
+const MIN_INTERVAL_PER_ENTRY: Duration = Duration::from_millis(20);
+const SMALL_ENTRY_COUNT: usize = 2048;
+const MAX_UNSTORED_BLOCK_COUNT: u32 = 72;
 
 type StoredOutPoint = Consensus<bitcoin::OutPoint>;
 
@@ -85,31 +90,59 @@ struct StoredWalletEntry {
     is_coinbase: bool,
 }
 
-/// Stores the index after each change, until the future is dropped.
+/// Tells one state of the index from another.
+#[derive(PartialEq)]
+struct Version {
+    tip_hash: Option<BlockHash>,
+    height: u32,
+    /// Watched outputs and wallet outputs.
+    entry_count: usize,
+    /// The progress of the wallet scan and of the rescans, which is costly to repeat.
+    scan_progress: (Option<u32>, u64),
+    search_count: usize,
+}
+
+impl Version {
+    fn read(shared: &Shared) -> Self {
+        let state = shared.state.read();
+        let remaining_block_count = shared.rescans.summarize(&state).remaining_block_count;
+        Self {
+            tip_hash: state.get_tip_hash(),
+            height: state.height,
+            entry_count: state.index.entries.len() + state.index.wallet.len(),
+            scan_progress: (state.wallet_scan_height, remaining_block_count.into()),
+            search_count: state.searches.len(),
+        }
+    }
+
+    /// Tells whether a start from `stored` would reach this version with a few blocks and look-ups.
+    fn is_close_to(&self, stored: &Self) -> bool {
+        let changed_count = self.entry_count.abs_diff(stored.entry_count)
+            + self.search_count.abs_diff(stored.search_count);
+        self.scan_progress == stored.scan_progress
+            && self.height.abs_diff(stored.height) < MAX_UNSTORED_BLOCK_COUNT
+            && changed_count <= stored.entry_count / 8
+    }
+}
+
+/// Stores the index after its changes, until the future is dropped.
 pub(crate) async fn run(shared: &Shared) {
     if shared.config.index_path.is_none() {
         return;
     }
-    let get_version = || {
-        let state = shared.state.read();
-        let remaining_block_count = shared.rescans.summarize(&state).remaining_block_count;
-        let counts = (
-            state.index.entries.len(),
-            state.searches.len(),
-            remaining_block_count,
-        );
-        (state.get_tip_hash(), state.wallet_scan_height, counts)
-    };
-    let (mut stored_version, mut interval) = (get_version(), MIN_STORE_INTERVAL);
-    let mut is_failing = false;
+    let (mut stored_version, mut interval) = (Version::read(shared), MIN_STORE_INTERVAL);
+    let (mut is_failing, mut due_at) = (false, Instant::now());
     loop {
         tokio::time::sleep(interval).await;
-        let (version, start) = (get_version(), Instant::now());
-        if version == stored_version {
+        let (version, start) = (Version::read(shared), Instant::now());
+        if version == stored_version || start < due_at && version.is_close_to(&stored_version) {
             continue;
         }
         match store_snapshot(shared).await {
-            Ok(()) => (stored_version, is_failing) = (version, false),
+            Ok(()) => {
+                due_at = start + MIN_INTERVAL_PER_ENTRY * version.entry_count.saturating_sub(SMALL_ENTRY_COUNT) as u32;
+                (stored_version, is_failing) = (version, false);
+            }
             Err(_) if std::mem::replace(&mut is_failing, true) => {}
             Err(error) => tracing::warn!(%error, "cannot store the ledger index; retrying"),
         }

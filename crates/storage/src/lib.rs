@@ -14,6 +14,7 @@ mod directory;
 mod error;
 mod history;
 mod journal;
+mod operation_queue;
 mod probe;
 mod reader;
 mod records;
@@ -21,6 +22,7 @@ mod segment;
 mod snapshot_file;
 mod store;
 mod table;
+mod value_log;
 
 pub use batch::{Batch, Table};
 pub use directory::{Watermark, is_locked, predates_format_4};

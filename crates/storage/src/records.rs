@@ -2,11 +2,12 @@
 //!
 //! A commit appends to the active segment. When that is full, the older one is retired: the writes
 //! that are still the newest of their keys move to the table, and the two swap their roles. So most
-//! writes never reach the table, where each would cost a whole page twice.
+//! writes never reach the table.
 
 use std::mem;
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -16,6 +17,7 @@ use crate::error::{Result, StorageError};
 use crate::journal::Overlay;
 use crate::segment::Segment;
 use crate::table::RecordTable;
+use crate::value_log::ValueIndex;
 
 /// The size at which the active segment is full. A voter deletes a step's record well within it.
 pub(crate) const SEGMENT_BYTES: usize = 32 << 20;
@@ -29,6 +31,8 @@ const MAX_PACED_SEGMENT_BYTES: usize = SEGMENT_BYTES + SEGMENT_BYTES / 4;
 pub(crate) struct Records {
     older: Mutex<OlderRecords>,
     active: Mutex<Segment>,
+    /// The retired records of a log-structured store, which can be read without the locks.
+    pub value_index: Option<Arc<ValueIndex>>,
 }
 
 /// What commits do not wait for.
@@ -40,13 +44,18 @@ struct OlderRecords {
 impl Records {
     /// Opens the records, which must hold at least `watermark` commits. Also returns the journaled
     /// history operations, some of which may be applied already.
-    pub fn open(directory: &Path, watermark: i64) -> Result<(Self, Vec<HistoryOperation>)> {
+    pub fn open(
+        directory: &Path,
+        watermark: i64,
+        is_log_structured: bool,
+    ) -> Result<(Self, Vec<HistoryOperation>)> {
         let mut table = RecordTable::open(directory)?;
         let [first, second] =
             map_in_parallel(list_segment_paths(directory), |path| Segment::open(&path));
         let mut segments = [first?, second?];
         let commit_count = order_segments(directory, &table, &mut segments, watermark)?;
         let mut operations = table.upgrade_journal()?;
+        table.prepare_value_log(directory, is_log_structured)?;
         let retired_count = table.retired_count;
         let load_segment = |segment: &mut Segment| {
             if segment.get_commit_count() <= retired_count {
@@ -60,6 +69,7 @@ impl Records {
         }
         let [sealed, active] = segments;
         let records = Self {
+            value_index: table.get_value_index(),
             older: Mutex::new(OlderRecords { table, sealed }),
             active: Mutex::new(active),
         };
@@ -108,7 +118,7 @@ impl Records {
     /// Rebuilds the table's and both segments' files, which have superseded values in their free
     /// space and logs after [`Self::flush_segments`].
     pub fn erase_deleted_rows(&self) -> Result<()> {
-        let older = self.lock_older_records()?;
+        let mut older = self.lock_older_records()?;
         older.table.erase_deleted_rows()?;
         older.sealed.erase_deleted_rows()?;
         self.lock_active_segment()?.erase_deleted_rows()

@@ -1,6 +1,5 @@
 //! The public handle, and the threads that retire the journal's segments and flush the history.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -16,27 +15,34 @@ use crate::batch::{Batch, HistoryOperation, Table, encode_key};
 use crate::directory::{DirectoryLock, Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::history::{HashedChunk, History, HistorySummary};
+use crate::operation_queue::SlotOperations;
 use crate::records::{Records, SEGMENT_BYTES};
 use crate::table::scan_pages;
 
 /// The period of the background thread, which syncs the watermark.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The time between the starts of two flushes. Each flush rewrites the last page of every active
-/// channel, so a longer interval writes less.
-const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between the starts of two flushes is this for each channel, within the two bounds. Each flush
+/// rewrites the index page of every active channel, so those of many channels need longer to share a write.
+const FLUSH_INTERVAL_PER_CHANNEL: Duration = Duration::from_micros(500);
+const MIN_FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_secs(60);
 
-/// A periodic flush is spread over this time. At full speed, it would occupy the disk and delay the
-/// commits for tens of milliseconds.
-const FLUSH_DURATION: Duration = Duration::from_secs(3);
+/// A periodic flush is spread over its interval less this time. At full speed, it would occupy the disk
+/// and delay the commits for tens of milliseconds.
+const FLUSH_PAUSE: Duration = Duration::from_secs(2);
 
-/// A flush pauses between chunks of slots. Each chunk costs a sync and a scan of the queue.
+/// A flush pauses between chunks of slots. Each chunk costs a sync.
 const MIN_FLUSH_CHUNK_SLOT_COUNT: usize = 32;
 const MAX_FLUSH_CHUNK_COUNT: usize = 256;
+const URGENT_CHUNK_SLOT_COUNT: usize = 512;
 
 /// The number of queued operations at which a commit flushes them itself. It is reached only if
 /// the background thread cannot keep up.
 const MAX_QUEUED_OPERATION_COUNT: usize = 65_536;
+
+/// The number from which a periodic flush does not pause.
+const MAX_PACED_OPERATION_COUNT: usize = MAX_QUEUED_OPERATION_COUNT / 4 * 3;
 
 /// The size of the active segment at which a commit rotates the segments itself, for the same reason.
 const MAX_SEGMENT_BYTES: usize = 4 * SEGMENT_BYTES;
@@ -52,10 +58,21 @@ pub struct Store {
 impl Store {
     /// Opens `directory`, creating it if needed, and recovers from a crash.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        let directory = directory.as_ref();
+        Self::open_directory(directory.as_ref(), false)
+    }
+
+    /// [`Self::open`], and converts the store for good to a layout that writes a record once instead of
+    /// a page twice. That keeps every key in memory, and takes up to twice the space of the values.
+    pub fn open_log_structured(directory: impl AsRef<Path>) -> Result<Self> {
+        Self::open_directory(directory.as_ref(), true)
+    }
+
+    fn open_directory(directory: &Path, is_log_structured: bool) -> Result<Self> {
         let lock = lock_directory(directory)?;
         let (watermark, synced_count) = Watermark::open(directory)?;
-        let (records, operations) = Records::open(directory, synced_count)?;
+        let (records, journaled) = Records::open(directory, synced_count, is_log_structured)?;
+        let mut operations = SlotOperations::default();
+        operations.extend(journaled);
         let commit_count = records.lock_active_segment()?.get_commit_count();
         let history = History::open(&directory.join("history"))?;
         sync_directory(directory)?;
@@ -136,6 +153,14 @@ impl Store {
         (self.state).poison_on_error(|| self.state.records.read_record(&key))
     }
 
+    /// Reads the value that a record of a log-structured store had at the last retirement, so a commit
+    /// may have replaced it. It waits for neither. Another store returns `None`.
+    pub fn get_retired(&self, table: Table, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
+        let key = encode_key(table, key.as_ref());
+        let index = self.state.records.value_index.as_ref();
+        (self.state).poison_on_error(|| index.map_or(Ok(None), |index| index.read_record(&key)))
+    }
+
     /// Calls `visit` with the key and value of each record of `table`, in key order. The scan is
     /// not a snapshot: it may or may not see a concurrent commit.
     pub fn scan<E: From<StorageError>>(
@@ -193,9 +218,8 @@ impl Store {
         gaps: &[HistoryGap],
         max_item_count: usize,
     ) -> Result<Vec<Option<HistoryChunk>>> {
-        let slots = BTreeSet::from_iter(gaps.iter().map(|gap| gap.slot));
         self.state.access_channels(
-            |slot| slots.contains(&slot),
+            |queue| queue.take_slots(gaps.iter().map(|gap| gap.slot)),
             |history| history.read_gaps(gaps, max_item_count),
         )
     }
@@ -203,11 +227,10 @@ impl Store {
     /// Durably stores each untrusted chunk, given with its slot, that hashes to a head that the
     /// store knows. Returns for each whether it does.
     pub fn fill_gaps(&self, chunks: Vec<(u32, HistoryChunk)>) -> Result<Vec<bool>> {
-        let slots = BTreeSet::from_iter(chunks.iter().map(|(slot, _)| *slot));
         let chunks = chunks.into_iter();
         let chunks = Vec::from_iter(chunks.map(|(slot, chunk)| (slot, HashedChunk::new(chunk))));
         self.state.access_channels(
-            |slot| slots.contains(&slot),
+            |queue| queue.take_slots(chunks.iter().map(|(slot, _)| *slot)),
             |history| history.fill_gaps(&chunks),
         )
     }
@@ -227,10 +250,11 @@ impl Store {
 
     /// Turns every pruned range into a gap, so that it is copied again.
     pub fn unprune_history(&self) -> Result<()> {
-        self.state.access_history(History::unprune_entries)
+        (self.state).access_channels(|_| Vec::new(), History::unprune_entries)
     }
 
-    /// Applies the journaled history operations now instead of within about eight seconds.
+    /// Applies the journaled history operations now. Otherwise an append takes up to two flush intervals, and
+    /// another operation about five seconds.
     pub fn flush_history(&self) -> Result<()> {
         self.state.access_history(|_| Ok(()))
     }
@@ -277,7 +301,7 @@ struct StoreState {
 
 /// The journaled operations that the history has not applied.
 struct OperationQueue {
-    operations: Vec<HistoryOperation>,
+    operations: SlotOperations,
     commit_count: i64,
 }
 
@@ -298,8 +322,7 @@ impl StoreState {
         let mut history = self.history.lock();
         self.poison_on_error(|| {
             let mut queue = self.queue.lock();
-            let (operations, commit_count) =
-                (std::mem::take(&mut queue.operations), queue.commit_count);
+            let (operations, commit_count) = (queue.operations.take_range(..), queue.commit_count);
             drop(queue);
             history.apply_operations(operations)?;
             self.applied_count.store(commit_count, Ordering::Release);
@@ -312,59 +335,64 @@ impl StoreState {
         slot: u32,
         operation: impl FnOnce(&mut History) -> Result<T>,
     ) -> Result<T> {
-        self.access_channels(|other| other == slot, operation)
+        self.access_channels(|queue| queue.take_slots([slot]), operation)
     }
 
-    /// Runs `operation` on a history that includes every finished commit to the selected slots.
+    /// Runs `operation` on a history that includes every finished commit to the slots that `take` selects.
     /// The other slots' operations stay queued, so that frequent reads do not cause small flushes.
     fn access_channels<T>(
         &self,
-        is_selected: impl Fn(u32) -> bool,
+        take: impl FnOnce(&mut SlotOperations) -> Vec<HistoryOperation>,
         operation: impl FnOnce(&mut History) -> Result<T>,
     ) -> Result<T> {
         let mut history = self.history.lock();
         self.poison_on_error(|| {
-            let mut queue = self.queue.lock();
-            let operations = queue
-                .operations
-                .extract_if(.., |operation| is_selected(operation.slot))
-                .collect();
-            drop(queue);
+            let operations = take(&mut self.queue.lock().operations);
             history.apply_operations(operations)?;
             operation(&mut history)
         })
     }
 
-    /// Applies the queued operations in small transactions over [`FLUSH_DURATION`], or until `stop`
-    /// is disconnected.
-    fn flush_gradually(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
+    /// Applies the queued operations in small transactions over `duration`, or until `stop` is disconnected.
+    fn flush_gradually(&self, duration: Duration, stop: &mpsc::Receiver<()>) -> Result<()> {
         // Under this lock, no other thread is applying operations that it took from the queue.
         let history = self.history.lock();
         let queue = self.queue.lock();
-        let mut slots = Vec::from_iter(queue.operations.iter().map(|operation| operation.slot));
-        let commit_count = queue.commit_count;
+        let (slots, commit_count) = (queue.operations.list_slots(), queue.commit_count);
         drop((queue, history));
-        slots.sort_unstable();
-        slots.dedup();
         let chunk_size = MIN_FLUSH_CHUNK_SLOT_COUNT.max(slots.len() / MAX_FLUSH_CHUNK_COUNT);
-        let (start, chunks) = (Instant::now(), slots.chunks(chunk_size));
-        let interval = FLUSH_DURATION / chunks.len().max(1) as u32;
-        let mut synced_at = start;
-        for (index, chunk) in (0..).zip(chunks) {
-            let delay = (interval * index).saturating_sub(start.elapsed());
+        let chunks = slots.chunks(chunk_size);
+        let interval = (duration / chunks.len().max(1) as u32).min(MAINTENANCE_INTERVAL);
+        let (mut due_at, mut maintained_at) = (Instant::now(), Instant::now());
+        for chunk in chunks {
+            if self.queue.lock().operations.len() >= MAX_PACED_OPERATION_COUNT {
+                due_at = Instant::now();
+            }
+            let delay = due_at.saturating_duration_since(Instant::now());
             if stop.recv_timeout(delay) != Err(mpsc::RecvTimeoutError::Timeout) {
                 return Ok(());
             }
+            due_at += interval;
             let range = chunk[0]..=chunk[chunk.len() - 1];
-            self.access_channels(|slot| range.contains(&slot), |_| Ok(()))?;
-            if synced_at.elapsed() >= MAINTENANCE_INTERVAL {
-                synced_at = Instant::now();
+            self.access_channels(|queue| queue.take_range(range), |_| Ok(()))?;
+            if maintained_at.elapsed() >= MAINTENANCE_INTERVAL {
                 self.poison_on_error(|| self.watermark.sync_file())?;
+                if duration > MIN_FLUSH_INTERVAL {
+                    self.flush_urgent_slots()?;
+                }
+                maintained_at = Instant::now();
             }
         }
         self.applied_count
             .fetch_max(commit_count, Ordering::Release);
         Ok(())
+    }
+
+    fn flush_urgent_slots(&self) -> Result<()> {
+        let slots = self.queue.lock().operations.list_urgent_slots();
+        slots.chunks(URGENT_CHUNK_SLOT_COUNT).try_for_each(|chunk| {
+            self.access_channels(|queue| queue.take_slots(chunk.iter().copied()), |_| Ok(()))
+        })
     }
 
     fn rotate_segments(&self) -> Result<()> {
@@ -377,14 +405,19 @@ impl StoreState {
     }
 
     fn run_maintenance(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
-        self.access_history(|_| Ok(()))?;
+        self.flush_gradually(Duration::ZERO, stop)?;
         let mut flushed_at = Instant::now();
         while stop.recv_timeout(MAINTENANCE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
             self.poison_on_error(|| self.watermark.sync_file())?;
+            let channel_count = self.history.lock().count_channels() as u32;
+            let interval = (FLUSH_INTERVAL_PER_CHANNEL * channel_count)
+                .clamp(MIN_FLUSH_INTERVAL, MAX_FLUSH_INTERVAL);
             let is_queue_long = self.queue.lock().operations.len() > MAX_QUEUED_OPERATION_COUNT / 8;
-            if is_queue_long || flushed_at.elapsed() >= FLUSH_INTERVAL {
+            if is_queue_long || flushed_at.elapsed() >= interval {
                 flushed_at = Instant::now();
-                self.flush_gradually(stop)?;
+                self.flush_gradually(interval - FLUSH_PAUSE, stop)?;
+            } else if interval > MIN_FLUSH_INTERVAL {
+                self.flush_urgent_slots()?;
             }
         }
         // No handle remains, so no commit can intervene.

@@ -1,16 +1,18 @@
-//! The record database: the records as of the last retired segment.
+//! The record database: the records as of the last retired segment, in its B-tree or in a [`ValueLog`].
 //!
 //! Its `journal` has a row for each retired segment, with the operations that the history had not
 //! applied. The newest row is never deleted, so its key is the number of retired commits.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use crate::batch::{HistoryOperation, Table, encode_key};
 use crate::database::{Database, compute_checksum};
-use crate::directory::prefetch_file;
+use crate::directory::{prefetch_file, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::journal::{JOURNAL_SCHEMA, Overlay};
 use crate::segment::Segment;
+use crate::value_log::{ValueIndex, ValueLog, ValueWriter};
 
 pub(crate) const FILE_NAME: &str = "records.db";
 
@@ -30,6 +32,8 @@ const SCAN_PAGE_ROW_COUNT: i64 = 32;
 
 pub(crate) struct RecordTable {
     database: Database,
+    /// If there is one, the SQL table `records` is empty.
+    value_log: Option<ValueLog>,
     /// The number of commits whose writes are in the table or superseded by a segment's.
     pub retired_count: i64,
 }
@@ -53,10 +57,46 @@ impl RecordTable {
         if integrity != "ok" {
             return Err(StorageError::new_corrupt(&path, integrity));
         }
+        let retired_count = database.list_journal_rows()?.pop().unwrap_or(0);
+        let value_log = ValueLog::load(directory, &database, retired_count)?;
+        (value_log.iter()).for_each(|log| log.index.prefetch_files());
         Ok(Self {
-            retired_count: database.list_journal_rows()?.pop().unwrap_or(0),
             database,
+            value_log,
+            retired_count,
         })
+    }
+
+    pub fn get_value_index(&self) -> Option<Arc<ValueIndex>> {
+        Some(self.value_log.as_ref()?.index.clone())
+    }
+
+    /// Deletes unused value files. With `is_log_structured`, it atomically moves the records of the B-tree
+    /// into a new value log. Call it only once the segments have shown that this database is current.
+    pub fn prepare_value_log(&mut self, directory: &Path, is_log_structured: bool) -> Result<()> {
+        match &self.value_log {
+            Some(log) => return log.index.delete_unused_files(),
+            None if !is_log_structured => return Ok(()),
+            None => {}
+        }
+        let mut log = ValueLog::new(directory);
+        log.index.delete_unused_files()?;
+        let mut writer = ValueWriter::new(&log.index, &|| ());
+        for table in (0..=u8::MAX).map(Table) {
+            let read_page = |first_key: &[u8]| self.read_records(table, first_key);
+            scan_pages(table, &[], read_page, Overlay::default().0, |key, value| {
+                writer.write_record(&encode_key(table, key), Some(value))
+            })?;
+        }
+        let changes = writer.finish_files()?;
+        self.database.execute("BEGIN", [])?;
+        self.database.execute("DELETE FROM records", [])?;
+        log.insert_row(&self.database, self.retired_count, &changes)?;
+        self.database.execute("COMMIT", [])?;
+        if !changes.is_empty() {
+            self.database.erase_deleted_rows()?;
+        }
+        self.value_log.insert(log).index.apply_changes(changes)
     }
 
     /// Returns the journal's history operations, and the writes that format 2 has left in it.
@@ -97,6 +137,8 @@ impl RecordTable {
             return Ok(());
         }
         let (mut unapplied_operations, mut value_count) = (Vec::new(), 0);
+        let index = self.get_value_index();
+        let mut writer = index.as_ref().map(|index| ValueWriter::new(index, &pause));
         self.database.execute("BEGIN", [])?;
         for commit_count in segment.rows.clone() {
             let (operations, writes) = segment.take_newest_writes(commit_count)?;
@@ -104,6 +146,10 @@ impl RecordTable {
                 unapplied_operations.extend(operations);
             }
             for write in writes {
+                if let Some(writer) = &mut writer {
+                    writer.write_record(&write.key, write.get_value())?;
+                    continue;
+                }
                 self.write_record(&write.key, write.get_value())?;
                 value_count += usize::from(write.get_value().is_some());
             }
@@ -115,7 +161,14 @@ impl RecordTable {
             }
         }
         let commit_count = segment.get_commit_count();
+        let mut changes = Vec::new();
+        if let (Some(log), Some(mut writer)) = (&mut self.value_log, writer) {
+            writer.relocate_files(&log.index.select_sparse_files())?;
+            changes = writer.finish_files()?;
+            log.insert_row(&self.database, commit_count, &changes)?;
+        }
         self.commit_retirement(commit_count, &unapplied_operations, applied_count)?;
+        index.map_or(Ok(()), |index| index.apply_changes(changes))?;
         segment.clear_rows()
     }
 
@@ -134,12 +187,25 @@ impl RecordTable {
         Ok(())
     }
 
-    /// See [`Database::erase_deleted_rows`].
-    pub fn erase_deleted_rows(&self) -> Result<()> {
+    /// See [`Database::erase_deleted_rows`]. It also replaces every value file.
+    pub fn erase_deleted_rows(&mut self) -> Result<()> {
+        if let Some(log) = &mut self.value_log {
+            let mut writer = ValueWriter::new(&log.index, &|| ());
+            writer.relocate_files(&log.index.list_files())?;
+            let changes = writer.finish_files()?;
+            self.database.execute("BEGIN", [])?;
+            log.insert_row(&self.database, self.retired_count, &changes)?;
+            self.database.execute("COMMIT", [])?;
+            log.index.apply_changes(changes)?;
+            sync_directory(&self.database.path.with_file_name("."))?;
+        }
         self.database.erase_deleted_rows()
     }
 
     pub fn read_record(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        if let Some(log) = &self.value_log {
+            return log.index.read_record(key);
+        }
         let sql = "SELECT checksum, value FROM records WHERE key = ?1";
         let row = self.database.query_row(sql, [key], |row| row.try_into())?;
         row.map(|(checksum, value)| self.verify_record(key, checksum, value))
@@ -148,6 +214,9 @@ impl RecordTable {
 
     /// Returns the first few records of `table` from `first_key` on. Keys include the prefix.
     pub fn read_records(&self, table: Table, first_key: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        if let Some(log) = &self.value_log {
+            return log.index.read_records(table, first_key);
+        }
         let rows: Vec<(Vec<u8>, i64, Vec<u8>)> = (self.database.connection)
             .prepare_cached(
                 "SELECT key, checksum, value FROM records WHERE key >= ?1 ORDER BY key LIMIT ?2",

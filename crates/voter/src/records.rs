@@ -17,7 +17,9 @@ pub const RECORD_TABLE: Table = Table(0);
 
 /// Creates the store of a voter whose key is new. A voter that starts without it has lost its state.
 pub fn create_store(data_directory: &Path) -> Result<(), VoterError> {
-    mark_intact(&Store::open(data_directory.join(STORE_DIRECTORY))?)
+    mark_intact(&Store::open_log_structured(
+        data_directory.join(STORE_DIRECTORY),
+    )?)
 }
 
 /// Leaves a store alone that records a lost state.

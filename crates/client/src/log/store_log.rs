@@ -18,7 +18,9 @@ pub struct StoreLog(Store);
 impl StoreLog {
     /// Opens or creates the log in `directory`, and locks it.
     pub async fn open(directory: PathBuf) -> Result<Self, LogError> {
-        run_blocking(|| Store::open(directory)).await.map(Self)
+        run_blocking(|| Store::open_log_structured(directory))
+            .await
+            .map(Self)
     }
 }
 

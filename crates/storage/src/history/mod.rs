@@ -73,6 +73,10 @@ impl History {
         })
     }
 
+    pub fn count_channels(&self) -> usize {
+        self.channels.len()
+    }
+
     pub fn list_gaps(&mut self, first_slot: u32) -> (Vec<HistoryGap>, Option<u32>) {
         self.channels.list_gaps(first_slot)
     }

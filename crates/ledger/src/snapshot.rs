@@ -140,7 +140,9 @@ pub(crate) async fn run(shared: &Shared) {
         }
         match store_snapshot(shared).await {
             Ok(()) => {
-                due_at = start + MIN_INTERVAL_PER_ENTRY * version.entry_count.saturating_sub(SMALL_ENTRY_COUNT) as u32;
+                due_at = start
+                    + MIN_INTERVAL_PER_ENTRY
+                        * version.entry_count.saturating_sub(SMALL_ENTRY_COUNT) as u32;
                 (stored_version, is_failing) = (version, false);
             }
             Err(_) if std::mem::replace(&mut is_failing, true) => {}

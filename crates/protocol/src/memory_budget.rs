@@ -85,6 +85,11 @@ impl MemoryUsage {
         (self.proposals).set_slot_bytes(slot, proposal.map_or(0, count_encoded_bytes));
     }
 
+    /// Tells whether `slot` adds to the usage.
+    pub fn is_counted(&self, slot: Slot) -> bool {
+        self.records.slot_bytes.contains_key(&slot)
+    }
+
     /// Leaves out the proposals, or they would block the votes whose certificates delete them.
     pub fn is_above_budget(&self, limits: &Limits) -> bool {
         self.records.total_bytes > limits.get_memory_budget_bytes()

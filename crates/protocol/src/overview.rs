@@ -1,5 +1,6 @@
 //! The figures that an operator watches. No vote or signature depends on them.
 
+use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use crate::fee_outputs::FeeReserveUsage;
@@ -39,27 +40,65 @@ pub struct Overview {
     pub account_balance_sat: u64,
 }
 
+/// What the totals need of one channel.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ChannelSummary {
+    pub funding_outpoint: OutPoint,
+    was_ready: bool,
+    balance_sat: u64,
+    capacity_sat: u64,
+    htlc_count: u64,
+    nearest_htlc_expiry: Option<u32>,
+    /// The forwards of its incoming HTLCs that need no budget.
+    pub unbudgeted_sat: u64,
+    pub max_commitment_weight: u64,
+}
+
+impl ChannelSummary {
+    /// Returns `None` if `state` has no channel.
+    pub fn new(state: &SlotState) -> Option<Self> {
+        let channel = state.channel.as_ref()?;
+        let unbudgeted = (state.list_routes())
+            .filter(|(live, route)| channel.is_unbudgeted(&live.htlc, route.amount_msat));
+        Some(Self {
+            funding_outpoint: channel.parameters().funding_outpoint,
+            // Only a channel that has been ready has the peer's point 1.
+            was_ready: channel.remote_points.len() > 1,
+            balance_sat: channel.local_balance_msat / 1000,
+            capacity_sat: channel.parameters().funding_sat,
+            htlc_count: channel.htlcs.len() as u64,
+            nearest_htlc_expiry: channel.htlcs.iter().map(|live| live.htlc.cltv_expiry).min(),
+            unbudgeted_sat: unbudgeted.map(|(_, route)| route.amount_msat / 1000).sum(),
+            max_commitment_weight: channel.compute_max_commitment_weight(),
+        })
+    }
+}
+
 impl ValidationContext<'_> {
     /// Summarizes the open channels among `states`.
     pub fn compute_channel_totals<'a>(
         &self,
         states: impl IntoIterator<Item = &'a SlotState>,
     ) -> ChannelTotals {
+        self.sum_channels(states.into_iter().filter_map(ChannelSummary::new))
+    }
+
+    pub(crate) fn sum_channels(
+        &self,
+        channels: impl Iterator<Item = ChannelSummary>,
+    ) -> ChannelTotals {
         let mut totals = ChannelTotals::default();
-        for channel in states.into_iter().flat_map(|state| &state.channel) {
-            let funding_outpoint = &channel.parameters().funding_outpoint;
-            // Only a channel that has been ready has the peer's point 1.
-            let is_funded = channel.remote_points.len() > 1
-                || self.ledger.get_unspent_output(funding_outpoint).is_found();
+        for channel in channels {
+            let funding_outpoint = &channel.funding_outpoint;
+            let is_funded =
+                channel.was_ready || self.ledger.get_unspent_output(funding_outpoint).is_found();
             if is_funded && !self.ledger.is_known_spent(funding_outpoint) {
                 totals.open_channel_count += 1;
-                totals.balance_sat =
-                    (totals.balance_sat).saturating_add(channel.local_balance_msat / 1000);
-                totals.capacity_sat =
-                    (totals.capacity_sat).saturating_add(channel.parameters().funding_sat);
-                totals.pending_htlc_count += channel.htlcs.len() as u64;
-                let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);
-                totals.nearest_htlc_expiry = expiries.chain(totals.nearest_htlc_expiry).min();
+                totals.balance_sat = totals.balance_sat.saturating_add(channel.balance_sat);
+                totals.capacity_sat = totals.capacity_sat.saturating_add(channel.capacity_sat);
+                totals.pending_htlc_count += channel.htlc_count;
+                let expiries = [channel.nearest_htlc_expiry, totals.nearest_htlc_expiry];
+                totals.nearest_htlc_expiry = expiries.into_iter().flatten().min();
             }
         }
         totals

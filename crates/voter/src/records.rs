@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use lnquorum_protocol::{Cluster, RecordError, RecordKey, StoredRecord, Voter, VoterKeys, Writes};
 use lnquorum_setup::VoterDirectory;
@@ -14,6 +16,15 @@ use crate::VoterError;
 pub const STORE_DIRECTORY: &str = "store";
 /// The table of the voter's records, each a [`lnquorum_protocol::StoredRecord`].
 pub const RECORD_TABLE: Table = Table(0);
+
+/// Above this many states in memory, of about 8 KB each, those of idle channels are evicted.
+const MAX_RESIDENT_STATE_COUNT: usize = 16_384;
+/// The pause between two evictions, and that after one that found nothing.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The states that are decoded in parallel, while the next ones are read.
+const LOADED_STATE_COUNT: usize = 512;
 
 /// Creates the store of a voter whose key is new. A voter that starts without it has lost its state.
 pub fn create_store(data_directory: &Path) -> Result<(), VoterError> {
@@ -79,6 +90,55 @@ fn replay_steps(directory: &VoterDirectory, reader: &RecordReader) -> Result<Bat
         .try_for_each(|value| voter.load_record(value))?;
     voter.checkpoint_states();
     Ok(build_batch(voter.take_writes()))
+}
+
+/// Loads all records of `store` into `voter`, which must have a reader of them.
+pub(crate) fn load_records(voter: &mut Voter, store: &Store) -> Result<(), VoterError> {
+    voter.limit_resident_states(MAX_RESIDENT_STATE_COUNT);
+    let voter = &*voter;
+    std::thread::scope(|scope| {
+        let (sender, batches) = std::sync::mpsc::sync_channel(2);
+        let reader = scope.spawn(move || {
+            let mut batch = Vec::new();
+            store.scan(RECORD_TABLE, |key, value| {
+                batch.push((borsh::from_slice(key).ok(), value.to_vec()));
+                if batch.len() == LOADED_STATE_COUNT {
+                    // The receiver has an error of its own if it has ended.
+                    drop(sender.send(std::mem::take(&mut batch)));
+                }
+                Ok::<_, VoterError>(())
+            })?;
+            drop(sender.send(batch));
+            Ok::<_, VoterError>(())
+        });
+        for batch in batches {
+            // The states' keys precede all others.
+            let (mut states, mut others) = (Vec::new(), Vec::new());
+            for (key, value) in batch {
+                match key {
+                    Some(RecordKey::Certified(slot)) => states.push((slot, value)),
+                    _ => others.push(value),
+                }
+            }
+            voter.load_states(states)?;
+            others
+                .iter()
+                .try_for_each(|value| voter.load_record(value))?;
+        }
+        (reader.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })?;
+    Ok(voter.finish_loading()?)
+}
+
+/// Evicts idle states until the sender of `stop` is dropped.
+pub(crate) fn run_eviction(voter: &Voter, stop: &Receiver<()>) {
+    let mut interval = EVICTION_INTERVAL;
+    while stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+        interval = match voter.evict_idle_states() {
+            true => EVICTION_INTERVAL,
+            false => IDLE_EVICTION_INTERVAL.min(2 * interval),
+        };
+    }
 }
 
 /// Creates the state machine of `directory`, without records.

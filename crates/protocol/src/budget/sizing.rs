@@ -59,8 +59,13 @@ impl Limits {
         outgoing: Option<&Channel>,
     ) -> u64 {
         let weight = (channel.compute_max_commitment_weight())
-            .max(outgoing.unwrap_or(channel).compute_max_commitment_weight())
-            + MAX_CLAIMS_WEIGHT;
+            .max(outgoing.unwrap_or(channel).compute_max_commitment_weight());
+        self.compute_share_sat_by_weight(weight, htlc)
+    }
+
+    /// [`Self::compute_budget_share_sat`] for channels whose largest commitment has `commitment_weight`.
+    pub(crate) fn compute_share_sat_by_weight(&self, commitment_weight: u64, htlc: &Htlc) -> u64 {
+        let weight = commitment_weight + MAX_CLAIMS_WEIGHT;
         let max_fee_sat = weight * u64::from(self.max_bump_feerate_per_kw) / 1000;
         let max_share_sat = compute_max_share_sat(htlc);
         max_fee_sat.clamp(max_share_sat / MAX_AMOUNT_RATIO, max_share_sat)

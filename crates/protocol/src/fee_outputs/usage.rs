@@ -10,7 +10,7 @@ use lnquorum_channel::{Htlc, Side};
 use super::list_fee_outputs;
 use crate::spend::Account;
 use crate::{
-    BUDGET_CHANGE_SAT, Channel, MAX_BUDGET_OUTPUT_COUNT, MIN_BUDGETED_SAT, Slot, SlotState,
+    BUDGET_CHANGE_SAT, ChannelSummary, MAX_BUDGET_OUTPUT_COUNT, MIN_BUDGETED_SAT, Slot, SlotState,
     ValidationContext, compute_max_output_count, needs_budget,
 };
 
@@ -67,6 +67,15 @@ impl ValidationContext<'_> {
     /// Summarizes `states`, which cover all slots. Returns `None` while the ledger view is stale or still
     /// searches for the reserve's outputs.
     pub fn compute_reserve_usage(&self, states: &[Arc<SlotState>]) -> Option<FeeReserveUsage> {
+        self.sum_reserve_usage(states, &[])
+    }
+
+    /// [`Self::compute_reserve_usage`] with `idle_channels`, which have and need no budget.
+    pub(crate) fn sum_reserve_usage(
+        &self,
+        states: &[Arc<SlotState>],
+        idle_channels: &[ChannelSummary],
+    ) -> Option<FeeReserveUsage> {
         (self.ledger.get_height()).filter(|_| self.ledger.is_balance_known())?;
         let limits = &self.settings.limits;
         let balances_sat = Account::RESERVE
@@ -77,6 +86,8 @@ impl ValidationContext<'_> {
             ..FeeReserveUsage::default()
         };
         let (mut used_outpoints, mut open_channels) = (BTreeSet::new(), Vec::new());
+        let is_open =
+            |channel: &ChannelSummary| !self.ledger.is_known_spent(&channel.funding_outpoint);
         for state in states {
             // The client ends an obsolete budget as soon as it needs the outputs.
             let needed =
@@ -86,19 +97,20 @@ impl ValidationContext<'_> {
                     .flat_map(|item| &item.outputs)
                     .map(|item| item.outpoint),
             );
-            let Some(channel) = (state.channel.as_ref()).filter(|channel| {
-                !(self.ledger).is_known_spent(&channel.parameters().funding_outpoint)
-            }) else {
+            let Some(channel) = ChannelSummary::new(state).filter(is_open) else {
                 continue;
             };
             open_channels.push(channel);
-            let unbudgeted = (state.list_routes())
-                .filter(|(live, route)| channel.is_unbudgeted(&live.htlc, route.amount_msat));
-            usage.unbudgeted_sat += unbudgeted
-                .map(|(_, route)| route.amount_msat / 1000)
-                .sum::<u64>();
             let missing = state.iter_forwards_missing_budgets(|slot| self.get_state(slot).ok());
             usage.missing_budget_count += missing.count() as u64;
+        }
+        let mut max_weight = None;
+        for channel in open_channels
+            .into_iter()
+            .chain(idle_channels.iter().copied().filter(is_open))
+        {
+            usage.unbudgeted_sat += channel.unbudgeted_sat;
+            max_weight = max_weight.max(Some(channel.max_commitment_weight));
         }
         let mut free_values_sat = Vec::new();
         for output in list_fee_outputs(self.ledger, self.cluster, limits.confirmation_depth) {
@@ -110,13 +122,13 @@ impl ValidationContext<'_> {
         }
         let share_sat = compute_max_share_sat(free_values_sat);
         usage.max_forward_sat =
-            (self.compute_max_amount_sat(share_sat, &open_channels)).max(MIN_BUDGETED_SAT - 1);
+            (self.compute_max_amount_sat(share_sat, max_weight)).max(MIN_BUDGETED_SAT - 1);
         Some(usage)
     }
 
-    /// Returns the largest amount whose share is at most `share_sat` on each of `channels`. A share is
+    /// Returns the largest amount whose share is at most `share_sat` on channels up to `max_weight`. A share is
     /// half of the amount up to a channel's cap, and an eighth beyond four times that.
-    fn compute_max_amount_sat(&self, share_sat: u64, channels: &[&Channel]) -> u64 {
+    fn compute_max_amount_sat(&self, share_sat: u64, max_weight: Option<u64>) -> u64 {
         let large_htlc = Htlc {
             offerer: Side::Remote,
             id: 0,
@@ -125,9 +137,8 @@ impl ValidationContext<'_> {
             cltv_expiry: 0,
         };
         let limits = &self.settings.limits;
-        let shares_sat = (channels.iter())
-            .map(|channel| limits.compute_budget_share_sat(channel, &large_htlc, None));
-        match shares_sat.max() == Some(share_sat) {
+        let compute_share_sat = |weight| limits.compute_share_sat_by_weight(weight, &large_htlc);
+        match max_weight.map(compute_share_sat) == Some(share_sat) {
             true => 8 * share_sat,
             false => 2 * share_sat,
         }

@@ -5,15 +5,24 @@
 
 use std::sync::Arc;
 
+use bitcoin::OutPoint;
+use parking_lot::MutexGuard;
+
 use super::Voter;
 use super::records::{RecordKey, Records, StoredRecord, encode_key};
-use super::slot_record::ArchivedState;
+use super::slot_record::{ArchivedState, VoterSlot};
 use crate::{CertifiedState, LocalCommitment, Missing, Refusal, Slot};
 
 /// Reads back the values that a driver has stored from [`super::Writes::records`].
 pub trait RecordReader: Send + Sync {
     /// Returns the durable value of `key`, or `None` if it is absent or cannot be read.
     fn read_value(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Like [`Self::read_value`], but it waits for no commit, and may return an earlier value or none.
+    /// Only a state that it returns is evicted.
+    fn read_retired_value(&self, _key: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 impl Voter {
@@ -36,6 +45,8 @@ impl Voter {
             Vec::from_iter(slots.filter(|slot| records.slots.contains_key(slot)))
         };
         for slot in slots {
+            // An evicted state is then archived like any other.
+            drop(self.restore_state(slot));
             let stored = self.read_stored_state(slot);
             let mut records = self.records.lock();
             if stored.is_ok_and(|stored| stored.state.sequence + 1 == records.count_steps(slot)) {
@@ -57,7 +68,7 @@ impl Voter {
         let records = self.records.lock();
         let mut slots = records.slots.range(first_slot..).map(|(slot, _)| *slot);
         let unresolved = (slots.by_ref().take(slot_count))
-            .filter(|slot| !records.is_archived(*slot) && !records.archivable_slots.contains(slot));
+            .filter(|slot| !records.is_resolved(*slot) && !records.archivable_slots.contains(slot));
         (unresolved.collect(), slots.next())
     }
 
@@ -75,22 +86,56 @@ impl Voter {
             .collect()
     }
 
-    /// Returns the number of slots whose state is on disk only.
+    /// Returns the number of slots whose state is on disk only because the channel is resolved.
     pub fn count_archived_states(&self) -> usize {
-        self.records.lock().archived_count
+        let records = self.records.lock();
+        records
+            .slots
+            .values()
+            .filter(|record| record.is_resolved())
+            .count()
     }
 
-    /// Brings the state of `slot` back into memory until the next [`Self::archive_states`].
-    pub(super) fn restore_state(&self, slot: Slot) -> Result<(), Refusal> {
-        if !self.records.lock().is_archived(slot) {
-            return Ok(());
+    /// Returns the funding outpoint of the channel in `slot`, unless that is archived as resolved.
+    pub fn find_funding_outpoint(&self, slot: Slot) -> Option<OutPoint> {
+        let records = self.records.lock();
+        let record = records.find_slot(slot)?;
+        Some(match &record.certified {
+            Some(certified) => {
+                certified
+                    .state
+                    .channel
+                    .as_ref()?
+                    .parameters()
+                    .funding_outpoint
+            }
+            None => record.get_idle_channel()?.summary.funding_outpoint,
+        })
+    }
+
+    /// Brings the state of `slot` back into memory, and returns it. It is not evicted while the caller holds
+    /// that, but the next [`Self::archive_states`] can archive a resolved one again.
+    pub(super) fn restore_state(&self, slot: Slot) -> Result<Option<Arc<CertifiedState>>, Refusal> {
+        let (mut records, mut stored) = (self.records.lock(), None::<Arc<CertifiedState>>);
+        loop {
+            let Some(record) = records.find_slot(slot) else {
+                return Ok(None);
+            };
+            if record.archived.is_none() {
+                return Ok(record.certified.clone());
+            }
+            match stored.take() {
+                Some(stored) if stored.state.sequence + 1 == record.count_steps() => {
+                    records.replace_state(stored)
+                }
+                Some(_) => return Err(Missing::State(slot).into()),
+                None => {
+                    stored = Some(MutexGuard::unlocked(&mut records, || {
+                        self.read_stored_state(slot)
+                    })?)
+                }
+            }
         }
-        let stored = self.read_stored_state(slot)?;
-        let mut records = self.records.lock();
-        if records.is_archived(slot) && stored.state.sequence + 1 == records.count_steps(slot) {
-            records.replace_state(stored);
-        }
-        Ok(())
     }
 
     /// Reads an archived state for a page of records. A page without it would be false, so that is
@@ -99,8 +144,11 @@ impl Voter {
         &self,
         slot: Slot,
     ) -> Result<Option<Arc<CertifiedState>>, Refusal> {
+        let is_dispensable = |records: &Records| {
+            records.administration.freeze.is_some() && records.is_resolved(slot)
+        };
         match self.read_stored_state(slot) {
-            Err(_) if self.records.lock().administration.freeze.is_some() => Ok(None),
+            Err(_) if is_dispensable(&self.records.lock()) => Ok(None),
             result => result.map(Some),
         }
     }
@@ -109,10 +157,12 @@ impl Voter {
     /// must not hold the records, because the read can wait for a commit.
     pub(super) fn read_stored_state(&self, slot: Slot) -> Result<Arc<CertifiedState>, Refusal> {
         let key = encode_key(&RecordKey::Certified(slot));
-        let value = (self.record_reader.as_ref()).and_then(|reader| reader.read_value(&key));
-        let stored = value.and_then(|value| StoredRecord::decode(&value).ok());
-        let certified = stored.and_then(|stored| stored.into_slot_parts().0);
-        certified.ok_or(Missing::State(slot).into())
+        let reader = self.record_reader.as_ref().ok_or(Missing::State(slot))?;
+        let decode = |value: Vec<u8>| StoredRecord::decode(&value).ok()?.into_slot_parts().0;
+        (reader.read_retired_value(&key).and_then(decode))
+            .filter(|retired| retired.state.sequence + 1 == self.records.lock().count_steps(slot))
+            .or_else(|| reader.read_value(&key).and_then(decode))
+            .ok_or(Missing::State(slot).into())
     }
 }
 
@@ -120,6 +170,10 @@ impl Records {
     pub(super) fn is_archived(&self, slot: Slot) -> bool {
         self.archived_count > 0
             && (self.slots.get(&slot)).is_some_and(|record| record.archived.is_some())
+    }
+
+    pub(super) fn is_resolved(&self, slot: Slot) -> bool {
+        self.find_slot(slot).is_some_and(VoterSlot::is_resolved)
     }
 
     /// Drops the state of `slot` unless it has a pending step. That state must be the stored one.
@@ -130,6 +184,7 @@ impl Records {
         {
             record.archived = Some(Box::new(ArchivedState {
                 revoked_count: certified.state.revoked_count,
+                idle: None,
             }));
             self.archivable_slots.remove(&slot);
             self.archived_count += 1;

@@ -45,12 +45,14 @@ impl Voter {
     }
 
     /// Call it after each reporter's last page, which completes the states and amendments that the items need.
-    pub(super) fn adopt_inherited_records(&self) {
+    pub(super) fn adopt_inherited_records(&self) -> Result<(), crate::Refusal> {
         let inherited = self.records.lock().restart.inherited.clone();
         for records in inherited.iter() {
             for report in &records.slots {
+                let _held_state = self.restore_state(report.slot)?;
                 self.records.lock().adopt_reported_preimages(report);
             }
         }
+        Ok(())
     }
 }

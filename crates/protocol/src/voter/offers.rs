@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::{RecordKey, Records, StoredRecord};
+use super::slot_record::VoterSlot;
 use super::{Reply, Voter};
 use crate::{CertifiedState, OfferStatement, Refusal, Response, Slot, Vote};
 
@@ -101,11 +102,17 @@ impl Records {
     /// Drops the records of the commitments that the peer has acknowledged in the certified state of
     /// `slot`. To save a write, the stored value stays until the slot's next record replaces it.
     pub(super) fn prune_offers(&mut self, slot: Slot) {
-        let certified = (self.slots.get(&slot)).and_then(|record| record.certified.as_ref());
+        let find_history_count = |record: &VoterSlot| match &record.certified {
+            Some(certified) => Some(certified.state.channel.as_ref()?.history.count),
+            None => Some(record.get_idle_channel()?.history_count),
+        };
         if let Some(offers) = self.offers.get_mut(&slot)
-            && let Some(channel) = certified.and_then(|certified| certified.state.channel.as_ref())
+            && let Some(history_count) = self
+                .slots
+                .get(&slot)
+                .and_then(|record| find_history_count(record))
         {
-            offers.retain(|offer| offer.statement.number > channel.history.count);
+            offers.retain(|offer| offer.statement.number > history_count);
             if offers.is_empty() {
                 self.offers.remove(&slot);
             }

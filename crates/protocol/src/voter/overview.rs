@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use super::{Context, Voter};
 use crate::ledger::LedgerView;
-use crate::{Overview, ValidationContext};
+use crate::{ChannelSummary, Overview, ValidationContext};
 
 /// A node polls the status four times a second. It counts as stopped after this long without a poll.
 const NODE_POLL_TIMEOUT_S: u64 = 5;
@@ -12,9 +12,19 @@ const NODE_POLL_TIMEOUT_S: u64 = 5;
 impl Voter {
     /// Summarizes all channels. Unlike [`Voter::get_status`], it visits every slot.
     pub fn compute_overview(&self, ledger: &dyn LedgerView, now_s: u64) -> Overview {
-        let (certified, settings) = (self.list_certified(), self.get_settings());
-        let states = Vec::from_iter(certified.iter().map(|certified| certified.state.clone()));
-        let used_count = states.len() + self.count_archived_states();
+        let (mut states, mut idle_channels, mut used_count) = (Vec::new(), Vec::new(), 0);
+        for record in self.records.lock().slots.values() {
+            states.extend(
+                record
+                    .certified
+                    .as_ref()
+                    .map(|certified| certified.state.clone()),
+            );
+            idle_channels.extend(record.get_idle_channel().map(|idle| idle.summary));
+            used_count += u64::from(record.count_steps() > 0);
+        }
+        let settings = self.get_settings();
+        let summaries = states.iter().filter_map(|state| ChannelSummary::new(state));
         let max_slot_count = u64::from(settings.limits.max_slot_count);
         let validation_context = ValidationContext {
             cluster: &self.cluster,
@@ -29,10 +39,10 @@ impl Voter {
         Overview {
             refusal_mask: refusal_mask
                 * u64::from(now_s.abs_diff(recorded_at_s) <= NODE_POLL_TIMEOUT_S),
-            free_slot_count: max_slot_count.saturating_sub(used_count as u64),
+            free_slot_count: max_slot_count.saturating_sub(used_count),
             channels: validation_context
-                .compute_channel_totals(states.iter().map(|state| &**state)),
-            fee_reserve: validation_context.compute_reserve_usage(&states),
+                .sum_channels(summaries.chain(idle_channels.iter().copied())),
+            fee_reserve: validation_context.sum_reserve_usage(&states, &idle_channels),
             tip_time_s: ledger.get_tip_time_s(),
             account_balance_sat: (crate::spend::Account::ALL.iter())
                 .map(|&account| ledger.get_balance_sat(self.cluster.get_script(account)))

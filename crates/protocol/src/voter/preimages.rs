@@ -59,8 +59,9 @@ impl Voter {
     ) -> Result<Response, Refusal> {
         check_count("parts", parts.len(), MAX_RECEIPT_PART_COUNT)?;
         let mut slot_preimages = BTreeMap::<Slot, PreimageHeights>::new();
+        let mut held_states = Vec::new();
         for &Source { slot, htlc_id } in parts {
-            self.restore_state(slot)?;
+            held_states.push(self.restore_state(slot)?);
             let htlc_id = Some(htlc_id);
             (slot_preimages.entry(slot).or_default())
                 .insert(HtlcPreimage { htlc_id, preimage }, height);

@@ -46,9 +46,10 @@ impl Voter {
         epoch: ProposalEpoch,
     ) -> Result<Reply, Refusal> {
         // A starting node asks for every slot, so only a refusal reads an archived state.
-        if sequence < self.records.lock().count_steps(slot) {
-            self.restore_state(slot)?;
-        }
+        let is_superseded = sequence < self.records.lock().count_steps(slot);
+        let _held_state = is_superseded
+            .then(|| self.restore_state(slot))
+            .transpose()?;
         let mut records = self.lock_for_update()?;
         let administration = &records.administration;
         administration.get_settings(epoch.key_version)?;

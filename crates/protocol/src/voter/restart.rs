@@ -1,6 +1,6 @@
 //! Reports, and the catch-up of a voter that cannot know whether its disk is old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lnquorum_crypto::hash_tagged;
@@ -25,6 +25,8 @@ pub(super) struct Restart {
     /// For each reporter, the start of its next page, or `None` after its last.
     next_slots: BTreeMap<VoterIndex, Option<Slot>>,
     votes: ReportedVotes,
+    /// The slots that have or will get an entry in `votes`. Their states are not evicted.
+    pub reported_slots: BTreeSet<Slot>,
     /// The latest page of each reporter that had an amendment which this voter could not apply.
     amendment_reports: BTreeMap<VoterIndex, Arc<Attested<Report>>>,
     /// Whether such a page had votes, which may be valid only under that amendment.
@@ -45,6 +47,7 @@ impl Restart {
             challenge,
             next_slots: BTreeMap::new(),
             votes: ReportedVotes::new(),
+            reported_slots: BTreeSet::new(),
             amendment_reports: BTreeMap::new(),
             has_unjudged_votes: false,
             inherited: Arc::default(),
@@ -274,7 +277,7 @@ impl Voter {
             .filter_map(|slot_report| self.adopt_slot_report(slot_report).transpose())
             .collect::<Result<_, _>>()?;
         if report.next_slot.is_none() {
-            self.adopt_inherited_records();
+            self.adopt_inherited_records()?;
         }
 
         let mut records = self.records.lock();
@@ -296,6 +299,7 @@ impl Voter {
             }
             if !restart.is_starting(&self.cluster) {
                 restart.amendment_reports.clear();
+                restart.reported_slots.clear();
                 let votes = std::mem::take(&mut restart.votes);
                 records.adopt_reported_votes(&self.cluster, votes);
                 records.clear_lost_state();
@@ -354,7 +358,16 @@ impl Voter {
         {
             self.adopt_state(certified.clone())?;
         }
+        let has_items =
+            report.has_votes() || !report.preimages.is_empty() || !report.receipts.is_empty();
+        let _held_state = has_items
+            .then(|| self.restore_state(report.slot))
+            .transpose()?;
         self.records.lock().adopt_reported_preimages(report);
-        Ok((self.validate_reported_votes(report)).map(|votes| (report.slot, votes)))
+        let votes = self.validate_reported_votes(report);
+        if votes.is_some() {
+            (self.records.lock().restart.reported_slots).insert(report.slot);
+        }
+        Ok(votes.map(|votes| (report.slot, votes)))
     }
 }

@@ -7,8 +7,8 @@ use lnquorum_crypto::{Digest, SignatureShare, Terms};
 
 use super::{BallotRecord, PromiseRecord, RecoveryVersion};
 use crate::{
-    BallotNumber, CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, StepHeader,
-    Transition, Vote,
+    BallotNumber, CertifiedState, ChannelSummary, CloseCertificate, CloseRequest, Refusal,
+    SignedStep, StepHeader, Transition, Vote,
 };
 
 /// Releases that the output log keeps. An earlier one precedes them, and is of a lower number.
@@ -31,6 +31,14 @@ pub(super) struct VoterSlot {
 /// What stays in memory of a state that is on disk only.
 pub(super) struct ArchivedState {
     pub revoked_count: u64,
+    /// `None` if the channel is resolved.
+    pub idle: Option<IdleChannel>,
+}
+
+/// What stays in memory of an [evicted](super::eviction) state.
+pub(super) struct IdleChannel {
+    pub summary: ChannelSummary,
+    pub history_count: u64,
 }
 
 /// The part of a slot's record that only this voter can vouch for.
@@ -104,6 +112,16 @@ impl VoterSlot {
     /// Returns the number of certified steps, which is the sequence number of the next one.
     pub fn count_steps(&self) -> u64 {
         self.step_count
+    }
+
+    /// Returns `None` unless the state is evicted.
+    pub fn get_idle_channel(&self) -> Option<&IdleChannel> {
+        self.archived.as_ref()?.idle.as_ref()
+    }
+
+    /// Tells whether the state is archived because its channel is resolved.
+    pub fn is_resolved(&self) -> bool {
+        (self.archived.as_ref()).is_some_and(|archived| archived.idle.is_none())
     }
 
     /// Makes `certified` the state in memory.

@@ -74,6 +74,10 @@ impl StepLog {
         oldest.into_iter().chain(is_full.then_some(slot))
     }
 
+    pub fn has_steps(&self, slot: Slot) -> bool {
+        self.sequences.contains_key(&slot)
+    }
+
     /// Forgets the steps of `slot`, whose state is being written, and returns their keys.
     pub fn take_step_keys(&mut self, slot: Slot) -> impl Iterator<Item = RecordKey> + use<> {
         let sequences = self.sequences.remove(&slot).unwrap_or_default();

@@ -111,6 +111,12 @@ pub fn derive_from_seed(mut seed: [u8; 32], index: u64) -> [u8; 32] {
     seed
 }
 
+pub fn create_log_structured_store() -> (TempDir, Store) {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open_log_structured(directory.path()).unwrap();
+    (directory, store)
+}
+
 pub fn create_store() -> (TempDir, Store) {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path()).unwrap();

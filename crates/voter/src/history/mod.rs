@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use lnquorum_protocol::history::HistoryRange;
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{RecordReader, Slot, StateSource};
 use lnquorum_storage::{Batch, HistorySummary, StorageError, Store};
 use rand::seq::IndexedRandom;
@@ -26,13 +27,17 @@ const SCRUBBED_CHUNKS_PER_INTERVAL: usize = 4;
 /// The ledger is asked about this many channels an interval, so about 100,000 in a minute.
 const CHECKED_SLOTS_PER_INTERVAL: usize = 4096;
 
-/// Reads the archived states of resolved channels.
+/// Reads the archived states of resolved and idle channels.
 pub(crate) struct StoreReader(pub Store);
 
 impl RecordReader for StoreReader {
     /// After an error the store fails every call, so the next commit stops the voter.
     fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.get(RECORD_TABLE, key).ok()?
+    }
+
+    fn read_retired_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get_retired(RECORD_TABLE, key).ok()?
     }
 }
 
@@ -64,6 +69,12 @@ fn delete_resolved_histories(service: &Service, slots: &[Slot]) -> Result<(), St
     let confirmation_depth = service.voter.get_settings().limits.confirmation_depth;
     let (mut batch, mut resolved_slots) = (Batch::default(), Vec::new());
     for &slot in slots {
+        // This spares the read of an idle channel's state.
+        let funding_outpoint = service.voter.find_funding_outpoint(slot);
+        if !funding_outpoint.is_some_and(|outpoint| service.ledger.get_spend(&outpoint).is_found())
+        {
+            continue;
+        }
         let is_resolved = service.voter.get_certified(slot).is_some_and(|certified| {
             resolution::is_resolved(
                 &certified.state,

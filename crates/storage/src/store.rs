@@ -250,7 +250,11 @@ impl Store {
 
     /// Turns every pruned range into a gap, so that it is copied again.
     pub fn unprune_history(&self) -> Result<()> {
-        (self.state).access_channels(|_| Vec::new(), History::unprune_entries)
+        // A start after a crash need not wait for the queued operations.
+        if !self.state.history.lock().has_pruned_entries() {
+            return Ok(());
+        }
+        self.state.access_history(History::unprune_entries)
     }
 
     /// Applies the journaled history operations now. Otherwise an append takes up to two flush intervals, and

@@ -77,6 +77,10 @@ impl History {
         self.channels.len()
     }
 
+    pub fn has_pruned_entries(&self) -> bool {
+        self.channels.values().any(|channel| channel.pruned_end > 0)
+    }
+
     pub fn list_gaps(&mut self, first_slot: u32) -> (Vec<HistoryGap>, Option<u32>) {
         self.channels.list_gaps(first_slot)
     }

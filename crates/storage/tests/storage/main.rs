@@ -7,4 +7,5 @@ mod inconsistent_rows;
 mod model;
 mod records;
 #[cfg(target_os = "linux")]
+mod value_log;
 mod writes;

@@ -7,9 +7,9 @@ use rand::prelude::*;
 
 use crate::fixtures::*;
 
-const TABLE: Table = Table(1);
+pub const TABLE: Table = Table(1);
 
-fn put_record(store: &Store, key: &[u8], value: &[u8]) {
+pub fn put_record(store: &Store, key: &[u8], value: &[u8]) {
     let mut batch = Batch::default();
     batch.put(TABLE, key, value);
     store.commit(batch).unwrap();
@@ -26,7 +26,7 @@ fn fill_journal(store: &Store) {
 
 type Record = (Vec<u8>, Vec<u8>);
 
-fn scan_records(store: &Store, table: Table) -> Result<Vec<Record>, StorageError> {
+pub fn scan_records(store: &Store, table: Table) -> Result<Vec<Record>, StorageError> {
     let mut records = Vec::new();
     store.scan::<StorageError>(table, |key, value| {
         records.push((key.to_vec(), value.to_vec()));
@@ -263,8 +263,16 @@ fn journal_keeps_unapplied_operations_when_trimmed() {
 
 #[test]
 fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
+    check_newest_writes(create_store());
+}
+
+#[test]
+fn newest_write_of_a_key_wins_across_the_journal_the_value_log_and_crashes() {
+    check_newest_writes(create_log_structured_store());
+}
+
+fn check_newest_writes((mut directory, mut store): (tempfile::TempDir, Store)) {
     let mut rng = StdRng::seed_from_u64(1);
-    let (mut directory, mut store) = create_store();
     let mut expected = BTreeMap::new();
     for _ in 0..150 {
         let mut batch = Batch::default();
@@ -342,8 +350,12 @@ fn log_stays_bounded_and_complete_under_uninterrupted_commits() {
 
 #[test]
 fn erasure_removes_superseded_values_from_every_file() {
+    check_erasure(create_store());
+    check_erasure(create_log_structured_store());
+}
+
+fn check_erasure((directory, store): (tempfile::TempDir, Store)) {
     const SECRET: &[u8] = b"a secret of the old keys";
-    let (directory, store) = create_store();
     let list_files_with_secret = || {
         let entries = std::fs::read_dir(directory.path()).unwrap();
         let paths = entries.map(|entry| entry.unwrap().path());

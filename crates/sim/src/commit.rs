@@ -130,7 +130,8 @@ impl Simulation {
     /// Returns `None` if the voter is to crash between the write and its sync.
     async fn sync_writes(&self, voter: VoterIndex) -> Option<SyncProof> {
         // A run has too few steps for a state to become due.
-        if self.draw_bool(CHECKPOINT_PROBABILITY) {
+        let is_checkpoint = self.draw_bool(CHECKPOINT_PROBABILITY);
+        if is_checkpoint {
             self.get_machine(voter).host.core.checkpoint_states();
         }
         let writes = self.get_machine(voter).take_writes();
@@ -146,12 +147,12 @@ impl Simulation {
             }
         }
         let machine = &mut *self.get_machine(voter);
-        Some(
-            machine
-                .host
-                .disk
-                .apply_writes(machine.syncing_writes.take()?),
-        )
+        let proof = (machine.host.disk).apply_writes(machine.syncing_writes.take()?);
+        // A run also has too few slots for an eviction.
+        if is_checkpoint && machine.host.evict_idle_states() {
+            self.add_to_count("storage/evictions", 1);
+        }
+        Some(proof)
     }
 
     fn release_replies(

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use super::Voter;
 use super::records::{RecordError, RecordKey, Records, encode_key};
 use super::slot_record::{ArchivedState, IdleChannel, VoterSlot};
-use crate::{ChannelSummary, Slot, StepHeader, needs_budget};
+use crate::{CertifiedState, ChannelSummary, Slot, StepHeader, needs_budget};
 
 /// The slots that are examined under one lock of the records.
 const EXAMINED_SLOT_COUNT: usize = 128;
@@ -51,16 +51,26 @@ impl Voter {
 
     /// Restores the evicted states that a later record needs in memory.
     pub fn finish_loading(&self) -> Result<(), RecordError> {
+        self.restore_idle_states(Records::needs_state).map(drop)
+    }
+
+    /// Restores and returns the evicted states that `is_selected` selects.
+    pub(super) fn restore_idle_states(
+        &self,
+        is_selected: impl Fn(&Records, Slot, &VoterSlot) -> bool,
+    ) -> Result<Vec<Option<Arc<CertifiedState>>>, RecordError> {
         let slots = {
             let records = self.records.lock();
-            let needed = (records.slots.iter()).filter(|(slot, record)| {
-                record.get_idle_channel().is_some() && records.needs_state(**slot, record)
+            let selected = (records.slots.iter()).filter(|(slot, record)| {
+                record.get_idle_channel().is_some() && is_selected(&records, **slot, record)
             });
-            Vec::from_iter(needed.map(|(slot, _)| *slot))
+            Vec::from_iter(selected.map(|(slot, _)| *slot))
         };
-        (slots.into_iter()).try_for_each(|slot| {
-            (self.restore_state(slot).map(drop)).map_err(|_| RecordError::Unreadable(slot))
-        })
+        let restore = |slot| {
+            self.restore_state(slot)
+                .map_err(|_| RecordError::Unreadable(slot))
+        };
+        slots.into_iter().map(restore).collect()
     }
 
     /// Evicts the state of `slot` if the voter is above its limit, and the disk has that state.
@@ -141,7 +151,7 @@ impl Records {
         &mut self,
         slot: Slot,
         stored_header: &StepHeader,
-    ) -> Option<Arc<crate::CertifiedState>> {
+    ) -> Option<Arc<CertifiedState>> {
         let record = self.slots.get_mut(&slot)?;
         let state = &record.certified.as_ref()?.state;
         let archived = ArchivedState {

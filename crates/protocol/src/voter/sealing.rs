@@ -13,8 +13,10 @@ use crate::{
 };
 
 impl Voter {
-    /// Summarizes the records of a voter that serves no request and has archived no state.
+    /// Summarizes the records of a voter that serves no request and has archived no resolved state.
     pub fn build_seal(&self, resolved_slots: &[Slot]) -> Result<Seal, SealError> {
+        let _held_states =
+            (self.restore_idle_states(|_, _, _| true)).map_err(|_| SealError::LostState)?;
         let records = self.records.lock();
         if records.has_lost_state {
             return Err(SealError::LostState);
@@ -195,7 +197,7 @@ impl Voter {
 
     /// Prepares the records for the next roster, once the rotation is decided. It drops the pending
     /// steps and proposals, which the seals show to have no quorum, and the output log, whose terms
-    /// are secrets of the old keys. The watermarks, ballots and base nonce sessions stay.
+    /// are secrets of the old keys. The watermarks, ballots and base nonce sessions stay. No state may be evicted.
     pub fn discard_old_votes(&self) {
         // The next roster cannot replay the stored steps.
         self.checkpoint_states();

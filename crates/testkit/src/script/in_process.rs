@@ -10,8 +10,8 @@ use lnquorum_crypto::{
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Progress, Proposal,
-    RecordedVote, Reply, Request, Response, Roster, Settings, StoredRecord, Vote, Voter,
-    VoterIndex, VoterKeys,
+    RecordReader, RecordedVote, Reply, Request, Response, Roster, Settings, StoredRecord, Vote,
+    Voter, VoterIndex, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -205,6 +205,13 @@ impl VoterHost {
         self.core = create_core(&self.keys, &keys.cluster, &mut self.rng);
     }
 
+    /// Evicts every idle state that the disk has, and returns whether there was one.
+    pub fn evict_idle_states(&mut self) -> bool {
+        (self.core).set_record_reader(Box::new(DiskReader(self.disk.records.clone())));
+        self.core.limit_resident_states(0);
+        self.core.evict_idle_states()
+    }
+
     fn load_records(&self) {
         for value in self.disk.records.values() {
             self.core
@@ -261,6 +268,19 @@ impl VoterHost {
         let reply = self.handle_request(sender, request);
         let proof = self.disk.apply_writes(self.core.take_writes());
         self.core.release_replies(vec![reply], proof).pop()
+    }
+}
+
+/// Reads a copy of [`Disk::records`].
+struct DiskReader(std::collections::BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl RecordReader for DiskReader {
+    fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key).cloned()
+    }
+
+    fn read_retired_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.read_value(key)
     }
 }
 

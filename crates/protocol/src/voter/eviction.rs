@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use super::Voter;
 use super::records::{RecordError, RecordKey, Records, encode_key};
 use super::slot_record::{ArchivedState, IdleChannel, VoterSlot};
-use crate::{CertifiedState, ChannelSummary, Slot, StepHeader, needs_budget};
+use crate::{CertifiedState, ChannelSummary, Refusal, Slot, StepHeader, needs_budget};
 
 /// The slots that are examined under one lock of the records.
 const EXAMINED_SLOT_COUNT: usize = 128;
@@ -52,6 +52,17 @@ impl Voter {
     /// Restores the evicted states that a later record needs in memory.
     pub fn finish_loading(&self) -> Result<(), RecordError> {
         self.restore_idle_states(Records::needs_state).map(drop)
+    }
+
+    /// [`Self::restore_state`], unless the channel is resolved.
+    pub(super) fn restore_idle_state(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<Arc<CertifiedState>>, Refusal> {
+        if self.records.lock().is_resolved(slot) {
+            return Ok(None);
+        }
+        self.restore_state(slot)
     }
 
     /// Restores and returns the evicted states that `is_selected` selects.

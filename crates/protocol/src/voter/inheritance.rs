@@ -49,7 +49,7 @@ impl Voter {
         let inherited = self.records.lock().restart.inherited.clone();
         for records in inherited.iter() {
             for report in &records.slots {
-                let _held_state = self.restore_state(report.slot)?;
+                let _held_state = self.restore_idle_state(report.slot)?;
                 self.records.lock().adopt_reported_preimages(report);
             }
         }

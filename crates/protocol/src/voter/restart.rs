@@ -361,7 +361,7 @@ impl Voter {
         let has_items =
             report.has_votes() || !report.preimages.is_empty() || !report.receipts.is_empty();
         let _held_state = has_items
-            .then(|| self.restore_state(report.slot))
+            .then(|| self.restore_idle_state(report.slot))
             .transpose()?;
         self.records.lock().adopt_reported_preimages(report);
         let votes = self.validate_reported_votes(report);

@@ -400,7 +400,7 @@ async fn voter_that_becomes_unreachable_after_key_generation_is_replaced() {
 
 /// Device 0 is stopped and device 1 runs. Device 2 is left as a crash before the erasure would leave it.
 #[tokio::test]
-async fn switch_erases_deleted_records_from_the_free_pages() {
+async fn switch_erases_deleted_records_from_the_files() {
     const SECRET: &[u8] = b"a term of the old keys";
     let mut fixture = start_fixture().await;
     let root = fixture.cluster.directory().to_owned();
@@ -408,12 +408,15 @@ async fn switch_erases_deleted_records_from_the_free_pages() {
     rotation.drain_and_stop(&mut fixture.cluster);
     let get_store = |device: u8| root.join(format!("device{device}/data/store"));
     let has_secret = |device| {
-        let bytes = fs::read(get_store(device).join("records.db")).unwrap();
-        bytes.windows(SECRET.len()).any(|window| window == SECRET)
+        let entries = fs::read_dir(get_store(device)).unwrap();
+        let mut files = entries.filter_map(|entry| fs::read(entry.unwrap().path()).ok());
+        files.any(|bytes| bytes.windows(SECRET.len()).any(|window| window == SECRET))
     };
     let leave_secret = |device| {
         let (mut insertion, mut deletion) = (Batch::default(), Batch::default());
         insertion.put(Table(255), b"key", SECRET.repeat(1000));
+        // This value keeps their file in use.
+        insertion.put(Table(254), b"key", *b"live");
         deletion.delete(Table(255), b"key");
         for batch in [insertion, deletion] {
             let store = Store::open(get_store(device)).unwrap();

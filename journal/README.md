@@ -117,6 +117,8 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Sending a step while the log syncs it](overlapped-log.md)
 - [Waiting for the peer's messages, with merged steps](merged-step-latency.md)
 - [Bytes written](bytes-written.md)
+- [A voter's writes with many channels](value-log.md)
+- [The states of idle channels stay on disk](idle-states.md)
 - [A channel with 966 HTLCs, and the cost of the simulated peers](full-channel.md)
 - [The node's serial bottlenecks](node-bottlenecks.md)
 - [What a watchtower's pass reads](watchtower-passes.md)

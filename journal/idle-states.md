@@ -10,7 +10,7 @@ A device took 10 KB a channel, 1,057 MiB with 100,000, and loaded them on one th
 | Decode nothing at the start | Rejected. The indexes of funding keys and budgets need each state, and so does the check for damage. |
 | **Evict above 16,384 states, and load on all cores** | Kept. A voter already read resolved channels from its disk, so the paths existed. |
 
-@TABLE@
+With 30,000 channels a device's peak fell from 382 to 274 MiB, in one run each.
 
 ## What keeps it correct
 

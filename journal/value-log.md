@@ -4,7 +4,13 @@
 
 With 100,000 channels a voter wrote 30 to 33 KB an arrival, for 4 KB of new data, and with `backed_forwards.toml` 20 KB. The writes of each thread, from `/proc/PID/task/TID/io`, show where:
 
-@TABLE@
+| KB an arrival, one device | Commits | Retirement | History | Ledger index | All |
+|---|---|---|---|---|---|
+| `backed_forwards.toml`, before | 12.4 | 3.7 | 1.1 | 2.2 | 19.4 |
+| `capacity.toml` with 30,000 channels at 800/s, before | | | | | 29.3 |
+| the same, after | 9.1 | 3.2 | 1.9 | 0 | 15.9 |
+
+These are single runs on a busy machine. The last column of the last two rows is the benchmark's figure, which divides by fewer arrivals.
 
 ## What changed, and what each change gains
 

@@ -110,7 +110,7 @@ impl Version {
             tip_hash: state.get_tip_hash(),
             height: state.height,
             entry_count: state.index.entries.len() + state.index.wallet.len(),
-            scan_progress: (state.wallet_scan_height, remaining_block_count.into()),
+            scan_progress: (state.wallet_scan_height, remaining_block_count),
             search_count: state.searches.len(),
         }
     }

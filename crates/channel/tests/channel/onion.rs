@@ -201,7 +201,7 @@ proptest! {
 
 #[test]
 #[ignore = "needs LNQUORUM_BOLT4_DIRECTORY: the directory bolt04 of the BOLTs' repository"]
-fn bolt_4_vectors_pass() {
+fn bolt_4_examples_pass() {
     let directory = std::path::PathBuf::from(std::env::var_os("LNQUORUM_BOLT4_DIRECTORY").unwrap());
     let [vector, error_vector] = ["onion-test.json", "onion-error-test.json"].map(|name| {
         serde_json::from_slice::<Value>(&std::fs::read(directory.join(name)).unwrap()).unwrap()

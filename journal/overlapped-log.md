@@ -27,3 +27,10 @@ a step signs itself, because the wait for the next commit was 1.8 of the 2.6 ms.
 ## Tests
 
 `CrashesBeforeLogSync` stalls a lone node's log under load, crashes it ten times, and compares the history with what the peers saw. A quarter of all generated seeds now have a sync of 20 ms, which outlasts a round.
+
+Of 500 protocol seeds and 500 workloads, two workloads with that slow sync failed. Both were false alarms:
+
+| Seed | Alarm | Cause | The check now |
+|---|---|---|---|
+| 200059 | A breach is not punished in time. | A gateway had logged the peer's secret and crashed before it sent the step. It restarted after the contest delay, and only then certified the secret. | skips a breach whose secret got its quorum too late for any penalty, and not only one whose secret never did |
+| 200023 | A payment stays pending. | A failover without a link lost the outcome of one part, and another part was known to be paid. | accepts that answer under the condition of "may be paid" |

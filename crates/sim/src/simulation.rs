@@ -299,6 +299,7 @@ impl Simulation {
             format_args!("the node started a force close"),
         ));
         let disk = &self.get_machine(voter).host.disk;
+        self.checker.borrow_mut().height = self.ledger.get_height();
         self.record_result(
             self.checker
                 .borrow_mut()

@@ -30,6 +30,8 @@ pub(super) struct Checker {
     pub keys: ClusterKeys,
     /// The manifest's settings, and those of each amendment that has been approved.
     pub settings_versions: Vec<Settings>,
+    /// The ledger's height at the last response.
+    pub height: u32,
     byzantine_voters: Vec<Arc<Colluder>>,
     /// Whether the byzantine voters' votes exist for every step, without crossing the wire.
     are_byzantine_voters_colluding: bool,
@@ -59,6 +61,8 @@ struct SlotHistory {
     certified: Vec<(StepHeader, Arc<SlotState>)>,
     /// The peer's points by commitment number, from those steps.
     peer_points: Vec<Point>,
+    /// By commitment number, the ledger's height when the peer's secret got its quorum.
+    secret_heights: BTreeMap<u64, u32>,
     /// The commitment that each base nonce pair has signed.
     base_sessions: [Option<CommitmentId>; 2],
     /// Those commitments, which a ballot may have chosen from uncertified steps.
@@ -75,6 +79,7 @@ impl Checker {
         Ok(Self {
             keys: keys.clone(),
             settings_versions: vec![keys.cluster.manifest().settings.clone()],
+            height: 0,
             byzantine_voters: byzantine_voters.collect::<Result<_, _>>()?,
             are_byzantine_voters_colluding: plan.mode == Mode::Hostile,
             unreliable_voters: Vec::new(),
@@ -165,6 +170,11 @@ impl Checker {
     }
 
     /// Lists our commitments of `slot` of which a device has given a signature share.
+    /// Returns the ledger's height when the peer's secret `number` of `slot` got its quorum.
+    pub fn find_secret_height(&self, slot: Slot, number: u64) -> Option<u32> {
+        self.slots.get(&slot)?.secret_heights.get(&number).copied()
+    }
+
     pub fn list_signed_commitments(&self, slot: Slot) -> &[LocalCommitment] {
         (self.slots.get(&slot)).map_or(&[], |history| &history.signed_commitments)
     }
@@ -347,6 +357,7 @@ impl Checker {
                         format_args!("a wrong peer secret {number} of slot {slot} is certified"),
                     )?;
                     history.peer_points.push(*next_point);
+                    history.secret_heights.insert(*number, self.height);
                 }
                 _ => {}
             }

@@ -167,12 +167,13 @@ impl System {
             else {
                 continue;
             };
-            // A secret that the peer sent while no quorum could store it has revoked nothing.
-            if *number
-                >= self
-                    .get_certified_channel(transaction.input[0].previous_output)
-                    .history
-                    .count
+            // A secret that the peer sent while no quorum could store it has revoked nothing. A stopped
+            // node can still have it in its log, and certify it once no penalty can confirm in time.
+            let checker = self.simulation.checker.borrow();
+            let slot = checker.find_slot(transaction.input[0].previous_output);
+            let slot = slot.expect("a funded channel is certified");
+            if (checker.find_secret_height(slot, *number))
+                .is_none_or(|secret_height| secret_height + 1 >= height + CONTEST_DELAY_BLOCKS)
             {
                 continue;
             }

@@ -203,8 +203,10 @@ impl Workload {
                 self.simulation.record_result(result.clone().map(drop));
                 let (answer, error) = result.ok()?;
                 let message = error.map(|error| error.to_string()).unwrap_or_default();
-                let is_undecidable =
-                    may_lack_outcome && message.contains("the payment may be paid");
+                // The second message is for a payment of which another part is known to be paid.
+                let is_undecidable = may_lack_outcome
+                    && (message.contains("the payment may be paid")
+                        || message.contains("is known to have got"));
                 (self.simulation)
                     .add_to_count("answers/payment/undecidable", is_undecidable.into());
                 (answer == Answer::Unknown && !is_undecidable).then(|| {

@@ -18,6 +18,8 @@ use crate::{
 
 /// Reported slots that are worth a task of their own.
 const SLOTS_PER_TASK: usize = 64;
+/// Likewise for states that may have to be read from the disk.
+const READS_PER_TASK: usize = 16;
 
 /// The progress of the catch-up since the voter's start.
 pub(super) struct Restart {
@@ -204,17 +206,26 @@ impl Voter {
         drop(records);
 
         let (mut slots, mut size_bytes) = (Vec::new(), 0);
-        for (mut report, is_later) in candidates {
-            if size_bytes > PAGE_BYTES {
-                next_slot = Some(report.slot);
-                break;
-            }
-            if is_later && report.certified.is_none() {
+        let complete_report = |(report, is_later): &mut (SlotReport, bool)| {
+            if *is_later && report.certified.is_none() {
                 report.certified = self.read_state_for_page(report.slot)?;
             }
             omit_oversized_operations(&mut report.pending);
-            size_bytes += count_encoded_bytes(&report);
-            slots.push(report);
+            Ok((count_encoded_bytes(report), std::mem::take(report)))
+        };
+        'chunks: for chunk in candidates.chunks_mut(SLOTS_PER_TASK) {
+            let reports = chunk
+                .par_iter_mut()
+                .with_min_len(READS_PER_TASK)
+                .map(complete_report);
+            for (report_bytes, report) in reports.collect::<Result<Vec<_>, Refusal>>()? {
+                if size_bytes > PAGE_BYTES {
+                    next_slot = Some(report.slot);
+                    break 'chunks;
+                }
+                size_bytes += report_bytes;
+                slots.push(report);
+            }
         }
         let report = Report {
             request,

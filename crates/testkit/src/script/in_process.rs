@@ -272,7 +272,8 @@ impl VoterHost {
 }
 
 /// Reads a copy of [`Disk::records`].
-struct DiskReader(std::collections::BTreeMap<Vec<u8>, Vec<u8>>);
+#[derive(Default)]
+pub struct DiskReader(pub std::collections::BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl RecordReader for DiskReader {
     fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {

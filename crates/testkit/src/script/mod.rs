@@ -32,7 +32,7 @@ pub use counterparty::{
     ChannelOptions, CommitmentSignatures, Counterparty, PeerCommitment, PeerInput,
 };
 pub use disk::Disk;
-pub use in_process::{ClusterKeys, InProcessCluster, InProcessLinks, VoterHost};
+pub use in_process::{ClusterKeys, DiskReader, InProcessCluster, InProcessLinks, VoterHost};
 pub use outputs::LockedStepResult;
 pub use points::PointForgery;
 pub use tls::TlsLinks;

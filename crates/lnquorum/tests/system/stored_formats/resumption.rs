@@ -184,6 +184,16 @@ fn states_of_format_5_have_confirmed_allowances_a_payment_record_and_funding_inp
 }
 
 #[test]
+fn device_of_format_6_has_a_value_log_and_entries_of_the_data_log() {
+    let (store, _copy) = open_store(6, "device0");
+    let key = borsh::to_vec(&lnquorum_protocol::RecordKey::Certified(PAYMENT_SLOT)).unwrap();
+    let value = store.get_retired(RECORD_TABLE, key).unwrap().unwrap();
+    let certified = StoredRecord::decode(&value).unwrap().into_slot_parts().0;
+    let log = certified.unwrap().state.payments.data_log.clone().unwrap();
+    assert!(log.iter_from(0).count() > 0);
+}
+
+#[test]
 fn devices_of_format_5_have_offers_a_receipt_wallet_fees_and_a_fee_lock() {
     let expected = read_expected(5);
     let count_devices = |snapshot_name, is_match: &dyn Fn(&StoredRecord) -> bool| {

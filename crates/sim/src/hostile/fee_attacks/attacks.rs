@@ -1,6 +1,5 @@
 //! The list of attacks, and those on the admission, the end and the retirement of a budget.
 
-use std::collections::BTreeMap;
 use std::future::ready;
 
 use futures::FutureExt;
@@ -10,9 +9,9 @@ use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     Budget, BudgetId, BudgetRequest, BudgetTarget, BudgetVotes, Evidence, FeeOutput,
-    MIN_BUDGETED_SAT, Operation, RecordReader, Request, Route, Slot, Update,
+    MIN_BUDGETED_SAT, Operation, Request, Route, Slot, Update,
 };
-use lnquorum_testkit::script::{Ballot, PreparedStep, ScriptError};
+use lnquorum_testkit::script::{Ballot, DiskReader, PreparedStep, ScriptError};
 
 use super::forwards::{Forward, VICTIM_DELAY_BLOCKS};
 use super::market::Conduct;
@@ -84,14 +83,6 @@ pub(super) const ATTACKS: &[Attack] = define_attacks! {
         offer_after_close: 2;
     ]
 };
-
-struct DiskReader(BTreeMap<Vec<u8>, Vec<u8>>);
-
-impl RecordReader for DiskReader {
-    fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key).cloned()
-    }
-}
 
 impl Attacker {
     fn send_one_forward(&mut self) -> AttackResult {

@@ -1,12 +1,8 @@
 //! Requests, statements, admissions and the forwards that need them.
 
-use std::collections::BTreeMap;
-
-use lnquorum_protocol::{
-    Evidence, MAX_TIP_AGE_S, RecordReader, SlotState, StoredRecord, Update, VoteRecord,
-};
+use lnquorum_protocol::{Evidence, MAX_TIP_AGE_S, SlotState, StoredRecord, Update, VoteRecord};
 use lnquorum_testkit::ledger::LaggingLedger;
-use lnquorum_testkit::script::build_preimage;
+use lnquorum_testkit::script::{DiskReader, build_preimage};
 
 use super::*;
 use crate::lagging_ledger::close_channel;
@@ -118,12 +114,6 @@ fn pending_request_conflicts_after_a_restart() {
 
 #[test]
 fn archived_request_conflicts() {
-    struct DiskReader(BTreeMap<Vec<u8>, Vec<u8>>);
-    impl RecordReader for DiskReader {
-        fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {
-            self.0.get(key).cloned()
-        }
-    }
     let mut fixture = Fixture::start();
     let [(_, output), _] = fixture.back_forward();
     for voter in HONEST_VOTERS {

@@ -69,6 +69,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Choosing signers, and what is fetched ahead](signer-selection.md)
 - [Merging a channel's work into steps](step-merging.md)
 - [The node against BOLTs 1, 2 and 9 and the taproot BOLT](bolt-requirements.md)
+- [Onions: the library, what is stored, and replays](onions.md)
 - [BOLT 8, and bounds on connections](peer-transport.md)
 - [Paying a hash once, and being paid once](paying-once.md)
 - [Invoices, and routes without gossip](routing.md)

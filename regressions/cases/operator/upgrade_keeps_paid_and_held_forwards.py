@@ -40,7 +40,9 @@ def check_upgrade(cluster, _is_control):
         return retry_until(lambda: has_all_budgets(cluster), 3)
 
     require_true(any(mine_and_check() for _ in range(30)), f"a budget is missing: {cluster.get_status()['problems']}")
-    forwards.hold_forward(200_000)
+    # The old release's peers build no onions.
+    if "--upgrade" not in sys.argv:
+        forwards.hold_forward(200_000)
     cluster.stop_process("node")
     return check_claims(forwards)
 

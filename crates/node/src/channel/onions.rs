@@ -132,21 +132,24 @@ impl ChannelTask {
         (self.node).raise_to_voter_height(self.node.follower.get_height().unwrap_or(0))
     }
 
+    /// Drops the packets that other channels have offered since this one's last state, so that the next
+    /// step does not log them again.
+    pub(super) fn drop_offered_packets(&mut self) {
+        let channel = get_channel(&self.state);
+        retain_keys(&mut self.note.onions.instructions, |id| {
+            let route = (channel.find_htlc(Side::Remote, id)).and_then(LiveHtlc::get_route);
+            is_unoffered(&self.node, route)
+        });
+    }
+
     /// Drops from the note what the state no longer needs, and passes the tags of held HTLCs to the history.
     pub(super) fn reconcile_onions(
         &mut self,
         find_incoming: impl Fn(u64) -> Option<Option<Route>>,
     ) {
         let (channel, node, onions) = (get_channel(&self.state), &self.node, &mut self.note.onions);
-        let is_unoffered = |route: Route| {
-            node.registry
-                .find_by_slot(route.slot)
-                .is_some_and(|outgoing| {
-                    (get_channel(&outgoing.get_state()).tickets).is_unused(route.ticket)
-                })
-        };
         retain_keys(&mut onions.instructions, |id| {
-            find_incoming(id).is_some_and(|route| route.is_none_or(is_unoffered))
+            find_incoming(id).is_some_and(|route| is_unoffered(node, route))
         });
         retain_keys(&mut onions.keys, |id| find_incoming(id).is_some());
         retain_keys(&mut onions.final_payloads, |id| find_incoming(id).is_some());
@@ -233,6 +236,15 @@ impl ChannelTask {
         );
         (onions.offered).extend(plain.payloads.into_iter().filter_map(upgrade_payload));
     }
+}
+
+/// Tells whether an incoming HTLC with the certified `route` may still need its instruction.
+fn is_unoffered(node: &Node, route: Option<Route>) -> bool {
+    route.is_none_or(|route| {
+        (node.registry.find_by_slot(route.slot)).is_some_and(|outgoing| {
+            (get_channel(&outgoing.get_state()).tickets).is_unused(route.ticket)
+        })
+    })
 }
 
 /// Applies BOLT 4's checks of a final hop that need no invoice.

@@ -210,6 +210,7 @@ impl ChannelTask {
         peer_nonce: Option<PublicNonce>,
     ) -> Result<CertifiedStep, ClientError> {
         self.update_settlements(&operations);
+        self.drop_offered_packets();
         let request = StepRequest {
             slot: self.handle.slot,
             operations,

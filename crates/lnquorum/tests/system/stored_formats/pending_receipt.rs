@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::wire::{ChannelId, OnionPacket};
 use lnquorum_node::control::Invoice;
 use lnquorum_protocol::{LegacyReceiptStage, Source, StoredRecord};
 use lnquorum_setup::CONFIG_FILE;
@@ -164,7 +164,10 @@ async fn generate_pending_receipt() {
     fixture.set_voter_links(0..VOTER_NAMES.len(), conditions);
     for (channel_id, htlc_count) in channel_ids.into_iter().zip([2, 1]) {
         let part = build_part(&fixture, &invoice).await;
-        (fixture.send_action(channel_id, ChannelAction::AddHtlc(part))).await;
+        // Format 5 reads this packet as a payment to itself.
+        let packet = std::array::from_fn(|index| if index == 0 { 0x81 } else { 0 });
+        let action = ChannelAction::AddHtlcWithOnion(part, OnionPacket::from_bytes(&packet));
+        fixture.send_action(channel_id, action).await;
         fixture.wait_until_idle(channel_id, htlc_count).await;
     }
     let opening_id = ChannelId(expected.opening_channel_id);

@@ -22,8 +22,8 @@ const MAX_GATHER_DELAY: Duration = Duration::from_millis(1);
 
 /// The least time between the starts of two commits is zero up to this rate of steps, and grows
 /// linearly to [`MAX_COMMIT_INTERVAL`] at three times this rate.
-const RATE_LIMITED_STEPS_PER_S: f64 = 2000.0;
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
+const RATE_LIMITED_STEPS_PER_S: f64 = 1500.0;
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// With more votes than this being computed, a commit does not start ahead of its replies: the
 /// voter is short of CPU time, and a reply that misses its commit costs a signature of its own.

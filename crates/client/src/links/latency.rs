@@ -14,6 +14,9 @@ const SMOOTHING_DIVISOR: u32 = 4;
 /// since. Choosing by them would overload the same K devices until the next responses arrive.
 const MIN_BALANCED_REQUEST_COUNT: usize = 128;
 
+/// At a high load, a preferred device is chosen unless it has this many more unanswered requests.
+const PREFERENCE_MARGIN_REQUEST_COUNT: usize = 48;
+
 /// Returns the longest response time that is not slow compared with `latency`.
 pub(crate) fn add_tolerance(latency: Duration) -> Duration {
     latency * 2 + Duration::from_millis(100)
@@ -70,13 +73,25 @@ pub(crate) struct Candidate {
     pub outstanding_count: usize,
 }
 
-/// The candidates, best first.
-pub(crate) struct Ranking(Vec<Candidate>);
+/// The devices that can be asked for outputs.
+pub(crate) struct Ranking {
+    /// Best first.
+    candidates: Vec<Candidate>,
+    preferred: DeviceSet,
+}
 
 impl Ranking {
     pub fn new(mut candidates: Vec<Candidate>) -> Self {
         candidates.sort_unstable();
-        Self(candidates)
+        Self {
+            candidates,
+            preferred: DeviceSet::EMPTY,
+        }
+    }
+
+    /// Makes [`Self::select_signers`] choose `preferred` before other devices that are about as fast.
+    pub fn with_preference(self, preferred: DeviceSet) -> Self {
+        Self { preferred, ..self }
     }
 
     /// Returns the `signer_count` fastest devices outside `excluded`. Devices that would hardly
@@ -88,8 +103,9 @@ impl Ranking {
         excluded: DeviceSet,
         rotation: usize,
     ) -> Option<DeviceSet> {
+        let preferred = self.preferred;
         let candidates = self
-            .0
+            .candidates
             .iter()
             .filter(|candidate| !excluded.contains(candidate.device));
         let slowest = candidates.clone().nth(signer_count - 1)?;
@@ -102,8 +118,14 @@ impl Ranking {
             .map(|candidate| candidate.outstanding_count);
         if outstanding_counts.sum::<usize>() >= signer_count * MIN_BALANCED_REQUEST_COUNT {
             let mut responsive = Vec::from_iter(responsive);
-            responsive
-                .sort_by_key(|candidate| (candidate.is_distrusted, candidate.outstanding_count));
+            responsive.sort_by_key(|candidate| {
+                let margin = usize::from(!preferred.contains(candidate.device))
+                    * PREFERENCE_MARGIN_REQUEST_COUNT;
+                (
+                    candidate.is_distrusted,
+                    candidate.outstanding_count + margin,
+                )
+            });
             return Some(
                 responsive[..signer_count]
                     .iter()
@@ -119,25 +141,22 @@ impl Ranking {
             .filter(|candidate| (candidate.is_distrusted, candidate.latency) <= limit)
             .map(|candidate| candidate.device)
             .collect();
-        Some(
-            eligible
-                .iter()
-                .cycle()
-                .skip(rotation % eligible.len())
-                .take(signer_count)
-                .collect(),
-        )
+        let rotated =
+            (eligible.iter().cycle().skip(rotation % eligible.len())).take(eligible.len());
+        let first = (rotated.clone()).filter(|device| preferred.contains(*device));
+        let others = rotated.filter(|device| !preferred.contains(*device));
+        Some(first.chain(others).take(signer_count).collect())
     }
 
     /// Lists the candidates, best first.
     pub fn iter_devices(&self) -> impl Iterator<Item = VoterIndex> {
-        self.0.iter().map(|candidate| candidate.device)
+        self.candidates.iter().map(|candidate| candidate.device)
     }
 
     /// Returns the latency of the slowest of `devices`.
     pub fn get_latency(&self, devices: DeviceSet) -> Duration {
         let members = self
-            .0
+            .candidates
             .iter()
             .filter(|candidate| devices.contains(candidate.device));
         members
@@ -149,7 +168,7 @@ impl Ranking {
     /// Returns the latency above which a device is marked slow.
     pub fn compute_slow_threshold(&self, signer_count: usize) -> Duration {
         let fastest = self
-            .0
+            .candidates
             .iter()
             .take(signer_count)
             .map(|candidate| candidate.latency);
@@ -163,7 +182,7 @@ impl Ranking {
 
     /// Returns the devices whose latency is at most `max_latency`.
     pub fn list_devices_within(&self, max_latency: Duration) -> DeviceSet {
-        let near = (self.0.iter()).filter(|candidate| candidate.latency <= max_latency);
+        let near = (self.candidates.iter()).filter(|candidate| candidate.latency <= max_latency);
         near.map(|candidate| candidate.device).collect()
     }
 }
@@ -217,6 +236,23 @@ mod tests {
     }
 
     #[test]
+    fn preferred_devices_are_selected_unless_they_are_slower_or_busier() {
+        let select = |ranking: &Ranking| {
+            Ranking::new(ranking.candidates.clone())
+                .with_preference(DeviceSet(0b11010))
+                .select_signers(3, DeviceSet::EMPTY, 0)
+        };
+        let mut ranking = build_ranking([20, 21, 20, 22, 21], None);
+        assert_eq!(select(&ranking), Some(DeviceSet(0b11010)));
+        let with_slow_device = build_ranking([20, 21, 20, 40, 21], None);
+        assert_eq!(select(&with_slow_device), Some(DeviceSet(0b10011)));
+        for candidate in &mut ranking.candidates {
+            candidate.outstanding_count = [100, 120, 110, 120, 300][usize::from(candidate.device)];
+        }
+        assert_eq!(select(&ranking), Some(DeviceSet(0b01011)));
+    }
+
+    #[test]
     fn high_load_selects_the_shortest_queues_of_responsive_trusted_devices() {
         for (outstanding_counts, distrusted, expected) in [
             ([100, 100, 100, 0, 900], None, 0b00111),
@@ -224,7 +260,7 @@ mod tests {
             ([300, 200, 100, 0, 0], Some(3), 0b00111),
         ] {
             let mut ranking = build_ranking([80, 90, 100, 150, 400], distrusted);
-            for candidate in &mut ranking.0 {
+            for candidate in &mut ranking.candidates {
                 candidate.outstanding_count = outstanding_counts[usize::from(candidate.device)];
             }
             assert_eq!(

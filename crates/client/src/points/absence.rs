@@ -64,7 +64,7 @@ impl Client {
         returned: DeviceSet,
         is_urgent: bool,
     ) -> usize {
-        let is_unchecked = |(_, state): &mut (u64, PointState)| matches!(state, PointState::Ready(_, absent) if absent.difference(returned) != *absent);
+        let is_unchecked = |(_, state): &mut (u64, PointState)| matches!(state, PointState::Ready(_, absent, _) if absent.difference(returned) != *absent);
         let unchecked =
             Vec::from_iter((entry.data.lock().points.points).extract_if(.., is_unchecked));
         for (number, _) in &unchecked {

@@ -38,6 +38,10 @@ const MAX_QUEUE_LENGTH: u64 = 80;
 /// that waits until a stalled device is marked slow.
 const LOOKAHEAD: Duration = Duration::from_millis(500);
 
+/// The recent revocations that [`MIN_QUEUE_LENGTH`] already covers: those of one HTLC. Growing for
+/// them would fetch points that a rarely used channel only stores.
+const COVERED_REVOCATION_COUNT: usize = 2;
+
 /// The least time between two batches of points that no update waits for. Each request costs
 /// every device a signature, wake-ups and system calls.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
@@ -56,10 +60,11 @@ pub(crate) struct PointQueue {
 enum PointState {
     /// Waits for the next background batch.
     Queued,
-    /// In a batch that is sent or about to be, so another request would be no faster.
-    Requested,
-    /// With the absent devices that could dispute one of its terms.
-    Ready(PointProposal, DeviceSet),
+    /// In a batch that is sent or about to be, so another request would be no faster. With the
+    /// devices that have summed its terms.
+    Requested(DeviceSet),
+    /// With the absent devices that could dispute one of its terms, and those that have summed them.
+    Ready(PointProposal, DeviceSet, DeviceSet),
 }
 
 /// The points that are not in a batch yet. Each queue has a bounded number of them.
@@ -90,7 +95,29 @@ impl<T> Default for IdList<T> {
     }
 }
 
+impl PointState {
+    fn get_summing_devices(&self) -> DeviceSet {
+        match self {
+            Self::Queued => DeviceSet::EMPTY,
+            Self::Requested(devices) | Self::Ready(_, _, devices) => *devices,
+        }
+    }
+}
+
 impl PointQueue {
+    /// Returns the devices that have summed the terms of the point that revoking `revoked_number` fixes.
+    /// Any other device must do that before it votes.
+    pub fn get_summing_devices(&mut self, revoked_number: Option<u64>) -> DeviceSet {
+        let state = revoked_number.and_then(|number| self.find_state(number + 2));
+        state.map_or(DeviceSet::EMPTY, |state| state.get_summing_devices())
+    }
+
+    fn set_summing_devices(&mut self, number: u64, devices: DeviceSet) {
+        if let Some(state @ PointState::Requested(_)) = self.find_state(number) {
+            *state = PointState::Requested(devices);
+        }
+    }
+
     pub fn record_revocation(&mut self) {
         self.revocations.add_count(1, Instant::now(), LOOKAHEAD);
     }
@@ -103,8 +130,9 @@ impl PointQueue {
     /// Drops the points below `next_number`, and returns the numbers that the queue should have.
     fn advance(&mut self, next_number: u64) -> Range<u64> {
         self.points.retain(|(number, _)| *number >= next_number);
+        let recent_count = self.revocations.get_count(Instant::now(), LOOKAHEAD);
         let length =
-            MIN_QUEUE_LENGTH + self.revocations.get_count(Instant::now(), LOOKAHEAD) as u64;
+            MIN_QUEUE_LENGTH + recent_count.saturating_sub(COVERED_REVOCATION_COUNT) as u64;
         next_number..next_number + length.min(MAX_QUEUE_LENGTH)
     }
 
@@ -115,7 +143,7 @@ impl PointQueue {
 
     fn find_proposal(&mut self, number: u64) -> Option<(PointProposal, DeviceSet)> {
         match self.find_state(number)? {
-            PointState::Ready(proposal, absent) => Some((proposal.clone(), *absent)),
+            PointState::Ready(proposal, absent, _) => Some((proposal.clone(), *absent)),
             _ => None,
         }
     }
@@ -129,7 +157,7 @@ impl PointQueue {
                 !is_urgent || self.mark_requested(number, true)
             }
             Some(state @ PointState::Queued) if is_urgent => {
-                *state = PointState::Requested;
+                *state = PointState::Requested(DeviceSet::EMPTY);
                 true
             }
             Some(_) => false,
@@ -140,7 +168,9 @@ impl PointQueue {
     fn finish_request(&mut self, number: u64, proposal: Option<PointProposal>, absent: DeviceSet) {
         match (self.find_state(number), proposal) {
             (None | Some(PointState::Ready(..)), _) => {}
-            (Some(state), Some(proposal)) => *state = PointState::Ready(proposal, absent),
+            (Some(state), Some(proposal)) => {
+                *state = PointState::Ready(proposal, absent, state.get_summing_devices())
+            }
             (Some(_), None) => self.points.retain(|(other, _)| *other != number),
         }
     }
@@ -316,4 +346,18 @@ impl Client {
 fn get_next_number(data: &SlotData) -> Option<u64> {
     let state = &data.certified.as_ref()?.state;
     (state.channel.as_ref()?.phase == Phase::Ready).then_some(state.revoked_count + 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn queue_grows_only_beyond_the_revocations_of_one_htlc() {
+        let mut queue = PointQueue::default();
+        for expected_end in [4, 4, 5, 6] {
+            queue.record_revocation();
+            assert_eq!(queue.advance(0), 0..expected_end);
+        }
+    }
 }

@@ -13,7 +13,7 @@ impl Client {
     /// still dispute is left out.
     pub(crate) fn stream_ready_points(&self, slot: Slot, data: &SlotData, number: Option<u64>) {
         for (ready_number, state) in &data.points.points {
-            if let PointState::Ready(proposal, DeviceSet::EMPTY) = state
+            if let PointState::Ready(proposal, DeviceSet::EMPTY, _) = state
                 && number.is_none_or(|number| number == *ready_number)
             {
                 self.shared.step_stream.send_message(|| {
@@ -33,7 +33,7 @@ impl Client {
     /// Adds a point that an earlier process has fetched, unless its slot is unknown.
     pub(crate) fn insert_streamed_point(&self, point: StreamedPoint) {
         if let Some(entry) = self.shared.slots.find_entry(point.slot) {
-            let state = PointState::Ready(point.proposal, DeviceSet::EMPTY);
+            let state = PointState::Ready(point.proposal, DeviceSet::EMPTY, DeviceSet::EMPTY);
             entry.data.lock().points.points.push((point.number, state));
         }
     }

@@ -49,6 +49,11 @@ impl Client {
         else {
             return TermSums::default();
         };
+        for (id, _) in lists.iter() {
+            if let Some(entry) = self.shared.slots.find_entry(id.slot) {
+                (entry.data.lock().points).set_summing_devices(id.number, devices);
+            }
+        }
         let hedge_timeout = compute_hedge_timeout(ranking.get_latency(devices), lists.len());
         let calls = devices.iter().map(async |device| {
             match self.call(device, Request::SumTerms(lists.clone())).await {

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Client;
 use crate::error::Result;
+use crate::links::latency::Ranking;
 use crate::signing::nonce_pool::Nonces;
 use crate::signing::signer_selection::{RetryAction, SignerSelection, compute_hedge_timeout};
 
@@ -194,7 +195,16 @@ impl Client {
         excluded: DeviceSet,
         job_count: usize,
     ) -> Option<(DeviceSet, Duration)> {
-        let ranking = self.rank_devices();
+        self.select_ranked_signers(&self.rank_devices(), excluded, job_count)
+    }
+
+    /// [`Self::select_signers`] by `ranking`.
+    pub(super) fn select_ranked_signers(
+        &self,
+        ranking: &Ranking,
+        excluded: DeviceSet,
+        job_count: usize,
+    ) -> Option<(DeviceSet, Duration)> {
         let rotation = self.shared.signer_rotation.fetch_add(1, Ordering::Relaxed);
         let signers = ranking.select_signers(self.get_signer_count(), excluded, rotation)?;
         Some((

@@ -65,8 +65,14 @@ impl LockedOutputs {
 
 impl Client {
     /// Chooses the signers of `job_count` jobs, and takes their nonces if all of them are pooled.
-    pub(crate) async fn plan_session(&self, job_count: usize) -> Option<PlannedSession> {
-        let (signers, hedge_timeout) = self.select_signers(DeviceSet::EMPTY, job_count)?;
+    pub(crate) async fn plan_session(
+        &self,
+        job_count: usize,
+        preferred: DeviceSet,
+    ) -> Option<PlannedSession> {
+        let ranking = self.rank_devices().with_preference(preferred);
+        let (signers, hedge_timeout) =
+            self.select_ranked_signers(&ranking, DeviceSet::EMPTY, job_count)?;
         let nonces = signers
             .iter()
             .map(|device| self.take_pooled_nonces(device, job_count));

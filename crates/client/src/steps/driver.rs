@@ -144,6 +144,8 @@ impl StepDriver {
             }
             _ => SyncDeadline::Proposal,
         };
+        let preferred =
+            (entry.data.lock().points).get_summing_devices(transition.effects.revoked_number);
         let prepare = async {
             let transition = match peer_check {
                 PeerCheck::BeforeProposal => check_peer_signatures(transition).await?,
@@ -152,7 +154,7 @@ impl StepDriver {
             client.prepare_table(&transition.state);
             let planned = match job_count {
                 Some(job_count) if is_locking && !transition.state.has_new_payment() => {
-                    client.plan_session(job_count).await
+                    client.plan_session(job_count, preferred).await
                 }
                 _ => None,
             };
@@ -166,7 +168,7 @@ impl StepDriver {
             peer_nonce.zip(planned.as_ref()),
         );
         let standby = self
-            .plan_standby(&step.step, planned.as_ref())
+            .plan_standby(&step.step, planned.as_ref(), preferred)
             .unwrap_or_default();
         tracing::trace!(slot, "proposing a step");
         let proposed_at = Instant::now();
@@ -237,10 +239,18 @@ impl StepDriver {
 
     /// Chooses the devices that stand by for `step`, whose outputs need the signers of `planned`. A
     /// large step is a high load by itself. Returns `None` if the step goes to all voters.
-    fn plan_standby(&self, step: &Step, planned: Option<&PlannedSession>) -> Option<Standby> {
+    fn plan_standby(
+        &self,
+        step: &Step,
+        planned: Option<&PlannedSession>,
+        preferred: DeviceSet,
+    ) -> Option<Standby> {
         let client = &self.client;
         let signers = planned.map_or(DeviceSet::EMPTY, PlannedSession::signers);
-        let (ranking, now) = (client.rank_devices(), Instant::now());
+        let (ranking, now) = (
+            client.rank_devices().with_preference(preferred),
+            Instant::now(),
+        );
         let responds_within = |voter, max_latency| {
             client.is_responding(voter)
                 && client.lock_link(voter).latency.estimate_latency(now) <= max_latency

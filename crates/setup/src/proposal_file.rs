@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bitcoin::{Address, Amount, Network, Script};
@@ -77,6 +77,14 @@ pub enum ApprovalError {
         /// The expiry of the earlier amendment.
         expires_at_s: u64,
     },
+    /// One of several copies is unusable, or does not match the earlier ones.
+    #[error("{}: {reason}", path.display())]
+    InvalidCopy {
+        /// The copy.
+        path: PathBuf,
+        /// What is wrong.
+        reason: String,
+    },
     /// More consoles must approve.
     #[error("the proposal has {approval_count} of {required_count} approvals")]
     Incomplete {
@@ -115,6 +123,49 @@ impl ProposalFile {
         let file = Self::read(path)?;
         file.verify(cluster)?;
         Ok(file)
+    }
+
+    /// Reads the copies of one proposal at `paths`, verifies each, and merges their signatures.
+    pub fn load_copies(paths: &[PathBuf], cluster: &Cluster) -> Result<Self, ApprovalError> {
+        let build_error = |path: &Path, reason: String| ApprovalError::InvalidCopy {
+            path: path.into(),
+            reason,
+        };
+        let load_copy = |path: &Path| {
+            let copy = Self::read(path)?;
+            (copy.verify(cluster)).map_err(|error| build_error(path, error.to_string()))?;
+            Ok::<_, ApprovalError>(copy)
+        };
+        let (first_path, other_paths) = match paths {
+            [] => return Err(ApprovalError::Invalid("expected at least one file".into())),
+            [path] => return Self::load(path, cluster),
+            [first_path, other_paths @ ..] => (first_path, other_paths),
+        };
+        let mut merged = load_copy(first_path)?;
+        for path in other_paths {
+            let copy = load_copy(path)?;
+            if copy.approval.proposal != merged.approval.proposal {
+                let field = match copy.act() == merged.act() {
+                    true => "expiry",
+                    false => "act",
+                };
+                let reason = format!(
+                    "its {field} differs from that of {}; expected copies of the file from one `approval propose`",
+                    first_path.display()
+                );
+                return Err(build_error(path, reason));
+            }
+            let votes = &mut merged.approval.votes;
+            votes.extend(copy.approval.votes);
+            votes.sort_by_key(|vote| vote.voter);
+            votes.dedup_by_key(|vote| vote.voter);
+            if merged.verify(cluster).is_err() {
+                let reason = "a rotation separates its signatures from those of the earlier files; \
+                    approve the older copies again";
+                return Err(build_error(path, reason.into()));
+            }
+        }
+        Ok(merged)
     }
 
     /// Parses the content of a file that errors call `name`. It does not verify the signatures.

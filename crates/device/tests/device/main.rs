@@ -90,9 +90,28 @@ fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
         }
     };
     run_until_success("approval propose --dir device0 --output suspend suspend");
-    run("approval approve --dir device0 --yes suspend");
+    std::fs::copy(root.path().join("suspend"), root.path().join("copy")).unwrap();
     run("approval approve --dir device2 --yes suspend");
-    run_until_success("approval submit --dir device1 suspend");
+    run("approval approve --dir device0 --yes copy");
+    run("approval propose --dir device0 --output later --expires-in-s 99999 suspend");
+    run("approval propose --dir device0 --output other limits daily_spending_limit_sat=1");
+    for (arguments, expected_text) in [
+        ("submit suspend suspend", "has 1 of 2 approvals"),
+        ("submit suspend later", "later: its expiry differs"),
+        ("submit suspend copy other", "other: its act differs"),
+        ("merge copy --output other", "other: its act differs"),
+        (
+            "merge copy --output device1/keys.bin",
+            "expected the header",
+        ),
+    ] {
+        let result = run_command(root.path(), &format!("approval {arguments} --dir device1"));
+        let error = result.unwrap_err();
+        assert!(error.contains(expected_text), "{arguments}: {error}");
+    }
+    run("approval merge --dir device1 --output merged suspend copy");
+    run_until_success("approval submit --dir device1 suspend copy");
+    run_until_success("approval submit --dir device1 merged");
     let resume = run("approval propose --dir device1 --output resume resume");
     assert!(resume.contains("true -> false"), "{resume}");
     assert!(resume.contains(fingerprint), "{resume}");

@@ -35,8 +35,26 @@ enum Action {
         #[arg(long)]
         yes: bool,
     },
+    /// Write one file with the signatures of separately approved copies, as `--approval` options need it.
+    Merge {
+        #[command(flatten)]
+        copies: CopiesArgs,
+        /// The file to write. It must be new, or a copy of the same proposal.
+        #[arg(long)]
+        output: PathBuf,
+    },
     /// Give an approved amendment, freeze or recovery plan to the voters. It needs no node.
-    Submit(FileArgs),
+    Submit(CopiesArgs),
+}
+
+#[derive(clap::Args)]
+struct CopiesArgs {
+    /// This participant's directory.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The proposal file, or copies of it that devices have approved separately.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -57,7 +75,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 print_proposal(&dir, &cluster, &ProposalFile::load(&file, &cluster)?)
             }
             Action::Approve { target, yes } => approve_proposal(&target, yes).await,
-            Action::Submit(target) => submit_proposal(&target).await,
+            Action::Merge { copies, output } => merge_copies(copies, &output),
+            Action::Submit(copies) => submit_proposal(&copies).await,
         }
     })
 }
@@ -148,14 +167,27 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
             println!("Approved. Give the file to the node.")
         }
         (0, _) => println!("Approved. Next: `approval submit FILE`, on any host."),
-        _ => println!("Approved. Consoles still to approve: {missing_count}."),
+        _ => println!(
+            "Approved. Consoles still to approve: {missing_count}. They can also approve separate copies."
+        ),
     }
     Ok(())
 }
 
-async fn submit_proposal(target: &FileArgs) -> anyhow::Result<()> {
-    let operator = Operator::load(&target.dir)?;
-    let file = ProposalFile::load(&target.file, operator.cluster())?;
+/// An existing `output_path` counts as a copy, so that no signature or other file is overwritten.
+fn merge_copies(mut copies: CopiesArgs, output_path: &Path) -> anyhow::Result<()> {
+    if output_path.exists() {
+        copies.files.push(output_path.into());
+    }
+    let cluster = load_cluster(&copies.dir)?;
+    let file = ProposalFile::load_copies(&copies.files, &cluster)?;
+    file.save(output_path)?;
+    print_proposal(&copies.dir, &cluster, &file)
+}
+
+async fn submit_proposal(copies: &CopiesArgs) -> anyhow::Result<()> {
+    let operator = Operator::load(&copies.dir)?;
+    let file = ProposalFile::load_copies(&copies.files, operator.cluster())?;
     let submission = operator.submit_proposal(&file).await?;
     for (name, result) in &submission.results {
         match result {

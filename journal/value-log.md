@@ -29,7 +29,10 @@ These are single runs on a busy machine. The last column of the last two rows is
 Once the files have twice the live bytes, a retirement also copies the sparsest ones. A run of 30 s does not get there. By a model of uniform updates, it adds about a quarter to a retirement's writes.
 
 **The history's flush.** Each flush rewrites two pages of every active channel, and with 100,000 channels hardly any were shared in 5 s. The interval now grows with the channels, to 50 s, and the flush runs throughout it. The journal has the entries meanwhile.
-New heads are still applied within seconds, because they reveal gaps. Open: an append rewrites its channel's whole incomplete page, which grows to 124 entries. So an old store writes more than a benchmark's new one, by an estimated 10 KB an arrival with 100,000 evenly aged channels.
+New heads are still applied within seconds, because they reveal gaps.
+
+**Appends to the history.** An append also rewrote its channel's whole incomplete page, which grows to 124 entries. No benchmark shows that, because its channels are new. From the 16th entry of a page on, an append now gets a row of its own.
+With 100 channels of 62 entries and three HTLCs each, one append to each wrote 30.2 KB a channel before, and 6.9 after. A shorter page is still rewritten, because a row repeats 80 bytes of heads.
 
 **The ledger index** was rewritten whole after every block. A small change of a large index now waits for 20 ms an entry, or 72 blocks. A benchmark mines much faster than Bitcoin, so this gains less in production.
 

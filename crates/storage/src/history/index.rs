@@ -1,5 +1,5 @@
-//! The history's database: a row for each channel, for each incomplete page, and for each sealed
-//! page that has HTLC records.
+//! The history's database: a row for each channel, for each incomplete page, for each append to a long
+//! one, and for each sealed page that has HTLC records.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -8,12 +8,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::channel::ChannelHistory;
-use super::page::{Run, RunHtlcs};
+use super::page::{Run, RunHtlcs, SECRETS_PER_PAGE};
 use crate::database::{decode_row, encode_row, open_database, rewrite_log};
 use crate::error::{Result, WithPath};
 
 /// Page numbers are below this bound, which allows 5 * 10^11 commitments a channel.
 pub(super) const PAGE_LIMIT: u64 = u32::MAX as u64;
+
+/// Only pages below this bound have rows in `tails`, whose keys also have an offset.
+pub(super) const TAIL_PAGE_LIMIT: u64 = (1 << 24) - 1;
 
 /// Deleting rows shrinks the file. Small checkpoints keep the disk's queue short.
 const LAYOUT: &str = "
@@ -23,6 +26,7 @@ const LAYOUT: &str = "
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS channels (slot INTEGER PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS runs (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS tails (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS htlcs (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
 
 /// The two tables keyed by slot and page. They are separate so that the B-tree of incomplete
@@ -63,10 +67,22 @@ impl Index {
         read_rows().with_path(&self.path)
     }
 
-    /// Returns the runs of an incomplete page, or none if its row is absent or corrupt. The
+    /// Returns the runs of an incomplete page, without those of an absent or corrupt row. The
     /// caller detects a lost row from the channel's stored ranges.
     pub fn read_runs(&self, slot: u32, page: u64) -> Result<Vec<Run>> {
-        self.read_page_row(RUNS, slot, page)
+        let mut runs = self.read_page_row(RUNS, slot, page)?;
+        let mut read_tails = || {
+            let sql = "SELECT key, value FROM tails WHERE key >= ?1 AND key < ?2 ORDER BY key";
+            let mut select = self.connection.prepare_cached(sql)?;
+            let mut rows = select.query(encode_tail_keys(slot, page..page + 1))?;
+            while let Some(row) = rows.next()? {
+                let bytes = row.get_ref(1)?.as_blob().unwrap_or_default();
+                runs.extend(decode_row::<Run>(row.get(0)?, bytes));
+            }
+            Ok::<_, rusqlite::Error>(())
+        };
+        read_tails().with_path(&self.path)?;
+        Ok(runs)
     }
 
     /// Returns the HTLC records of a sealed page, or none if its row is absent or corrupt. The
@@ -84,7 +100,16 @@ impl Index {
     }
 
     pub fn write_runs(&self, slot: u32, page: u64, runs: &[Run]) -> Result<()> {
+        self.delete_tails(slot, page..page + 1)?;
         self.write_page_row(RUNS, slot, page, runs)
+    }
+
+    /// Adds `run`, which follows all runs of its page, without rewriting those.
+    pub fn append_run(&self, slot: u32, run: &Run) -> Result<()> {
+        let [page_key, _] = encode_tail_keys(slot, run.get_page()..run.get_page());
+        let key = page_key + (run.previous.count % SECRETS_PER_PAGE) as i64;
+        let value = encode_row(key, run).with_path(&self.path)?;
+        self.execute_write("REPLACE INTO tails VALUES (?1, ?2)", (key, value))
     }
 
     /// Replaces the runs of the page of the complete `run` with its HTLC records.
@@ -94,6 +119,7 @@ impl Index {
     }
 
     pub fn delete_pages(&self, slot: u32, pages: Range<u64>) -> Result<()> {
+        self.delete_tails(slot, pages.clone())?;
         let keys = [pages.start, pages.end].map(|page| encode_page_key(slot, page));
         [RUNS, HTLCS].into_iter().try_for_each(|table| {
             let sql = format!("DELETE FROM {table} WHERE key >= ?1 AND key < ?2");
@@ -108,6 +134,11 @@ impl Index {
         self.connection
             .execute_batch("COMMIT")
             .with_path(&self.path)
+    }
+
+    fn delete_tails(&self, slot: u32, pages: Range<u64>) -> Result<()> {
+        let sql = "DELETE FROM tails WHERE key >= ?1 AND key < ?2";
+        self.execute_write(sql, encode_tail_keys(slot, pages))
     }
 
     fn read_page_row<T: BorshDeserialize>(
@@ -159,6 +190,11 @@ impl Index {
         };
         execute().map(drop).with_path(&self.path)
     }
+}
+
+/// Returns the first key of `pages` in `tails`, and the first after them.
+fn encode_tail_keys(slot: u32, pages: Range<u64>) -> [i64; 2] {
+    [pages.start, pages.end].map(|page| encode_page_key(slot, page.min(TAIL_PAGE_LIMIT) << 8))
 }
 
 fn encode_page_key(slot: u32, page: u64) -> i64 {

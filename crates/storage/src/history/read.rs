@@ -9,7 +9,7 @@ use lnquorum_protocol::history::{
 
 use super::History;
 use super::channel::PageLocation;
-use super::page::{Run, SECRETS_PER_PAGE, are_runs_consistent, get_page_range};
+use super::page::{Run, SECRETS_PER_PAGE, are_runs_consistent, get_page_range, merge_runs};
 use crate::error::Result;
 
 impl History {
@@ -151,15 +151,20 @@ impl History {
     pub(super) fn read_incomplete_page(&mut self, slot: u32, page: u64) -> Result<Vec<Run>> {
         let range = get_page_range(page);
         let channel = self.channels.get(&slot);
-        if !channel.is_some_and(|channel| channel.stored.overlaps(&range)) {
+        let stored_count: u64 = (channel.iter())
+            .flat_map(|channel| channel.stored.overlapping(&range))
+            .map(|stored| stored.end.min(range.end) - stored.start.max(range.start))
+            .sum();
+        if stored_count == 0 {
             return Ok(Vec::new());
         }
         let runs = self.index.read_runs(slot, page)?;
-        if runs.is_empty() || !are_runs_consistent(&runs, page) {
+        let entry_count: usize = runs.iter().map(|run| run.entries.len()).sum();
+        if (entry_count as u64) < stored_count || !are_runs_consistent(&runs, page) {
             self.discard_corrupt_range(slot, range)?;
             return Ok(Vec::new());
         }
-        Ok(runs)
+        Ok(merge_runs(runs))
     }
 
     /// Rebuilds the shachain pages between the two checkpoints around entry `last`, verifies them

@@ -7,8 +7,8 @@ use lnquorum_protocol::history::HistoryHead;
 
 use super::History;
 use super::channel::{ChannelHistory, PageLocation};
-use super::index::PAGE_LIMIT;
-use super::page::{HashedChunk, Run, SECRETS_PER_PAGE, merge_runs};
+use super::index::{PAGE_LIMIT, TAIL_PAGE_LIMIT};
+use super::page::{HashedChunk, Run, SECRETS_PER_PAGE, get_page_range, merge_runs};
 use crate::batch::{HistoryChange, HistoryOperation};
 use crate::error::Result;
 
@@ -16,6 +16,9 @@ use crate::error::Result;
 /// new entries, or 512 with only a new head, as after a catch-up.
 const MAX_TRANSACTION_COST: usize = 512;
 const APPEND_COST: usize = 16;
+
+/// An append to a page with fewer entries rewrites its row, which then still shares a page of the index.
+const MIN_TAIL_OFFSET: u64 = 16;
 
 impl History {
     /// Durably applies journaled `operations`.
@@ -103,7 +106,19 @@ impl History {
             self.index.write_channel(slot, channel)?;
         }
         runs.sort_by_key(Run::get_page);
-        self.insert_runs(slot, &runs)
+        let is_one_page = runs.first().map(Run::get_page) == runs.last().map(Run::get_page);
+        if is_one_page {
+            runs = merge_runs(runs);
+        }
+        match &runs[..] {
+            [run] if is_tail(channel, run) => {
+                channel.stored.insert(run.get_range());
+                channel.advance_head(run.end);
+                self.index.append_run(slot, run)?;
+                self.index.write_channel(slot, channel)
+            }
+            _ => self.insert_runs(slot, &runs),
+        }
     }
 
     /// The journal repeats the deletion if a crash interrupts it.
@@ -193,4 +208,14 @@ impl History {
         }
         Ok(())
     }
+}
+
+/// Tells whether `run` continues the last stored entries of a long page, and leaves that incomplete.
+fn is_tail(channel: &ChannelHistory, run: &Run) -> bool {
+    let (start, page_end) = (run.previous.count, get_page_range(run.get_page()).end);
+    start % SECRETS_PER_PAGE >= MIN_TAIL_OFFSET
+        && run.end.count < page_end
+        && run.get_page() < TAIL_PAGE_LIMIT
+        && channel.stored.contains(&(start - 1))
+        && !channel.stored.overlaps(&(start..page_end))
 }

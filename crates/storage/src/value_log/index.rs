@@ -25,6 +25,7 @@ const MAX_RELOCATED_BYTES: u64 = 32 << 20;
 /// A reader waits for at most this many changes.
 const LOCKED_CHANGE_COUNT: usize = 128;
 const SCAN_PAGE_KEY_COUNT: usize = 32;
+const PREFETCH_THREAD_COUNT: usize = 8;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Location {
@@ -86,8 +87,16 @@ impl ValueIndex {
 
     /// Reads the files in sequence, so that a scan does not wait for the disk at each value.
     pub fn prefetch_files(&self) {
-        (self.state.read().files.keys())
-            .for_each(|&number| prefetch_file(&self.build_path(number)));
+        let paths = Vec::from_iter(
+            self.list_files()
+                .into_iter()
+                .map(|number| self.build_path(number)),
+        );
+        std::thread::scope(|scope| {
+            for chunk in paths.chunks(paths.len() / PREFETCH_THREAD_COUNT + 1) {
+                scope.spawn(|| chunk.iter().for_each(|path| prefetch_file(path)));
+            }
+        });
     }
 
     /// Applies `changes`, which are durable, and deletes the files that have no live value left.

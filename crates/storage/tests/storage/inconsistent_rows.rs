@@ -69,3 +69,34 @@ fn journal_row_with_an_impossible_head_is_corrupt() {
     assert!(matches!(error, StorageError::Corrupt { .. }), "{error}");
     assert!(error.to_string().contains("journal row 1 has"), "{error}");
 }
+
+#[test]
+fn lost_or_damaged_row_of_an_append_makes_its_page_a_gap() {
+    let reference = Reference::generate(130, 0, 3);
+    for change in ["", "DELETE FROM tails", "UPDATE tails SET value = x'00'"] {
+        let (directory, store) = create_store();
+        for range in [0..20, 20..21, 21..30, 30..31] {
+            reference.append_range(&store, range);
+            store.flush_history().unwrap();
+        }
+        drop(store);
+        if !change.is_empty() {
+            let connection = Connection::open(directory.path().join("history/index.db")).unwrap();
+            let sql = format!("{change} WHERE key % 256 = 21");
+            assert_eq!(connection.execute(&sql, []), Ok(1));
+        }
+
+        let store = Store::open(directory.path()).unwrap();
+        assert_eq!(
+            store.read_secret(SLOT, 30).unwrap().is_some(),
+            change.is_empty()
+        );
+        let missing_count = store.get_history_progress().missing_count;
+        assert_eq!(missing_count, if change.is_empty() { 0 } else { 31 });
+        reference.append_range(&store, 31..40);
+        reference.fill_gaps(&store, 7);
+        reference.assert_stored(&store, 0..40);
+        reference.append_range(&store, 40..130);
+        reference.assert_stored(&store, 0..130);
+    }
+}

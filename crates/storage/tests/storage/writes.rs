@@ -3,7 +3,10 @@
 use std::fs::File;
 use std::time::UNIX_EPOCH;
 
-use lnquorum_storage::{Batch, Store, Table};
+use lnquorum_protocol::history::{
+    HistoryChunk, HistoryEntry, HistoryHead, HistoryRange, HtlcRecord,
+};
+use lnquorum_storage::{Batch, HashedChunk, Store, Table};
 
 use crate::fixtures::create_store;
 
@@ -56,4 +59,39 @@ fn start_after_a_crash_writes_the_logs_again() {
     };
     assert_ne!(log.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
     assert_eq!(restarted.get(Table(0), [0]).unwrap(), Some(VALUE.to_vec()));
+}
+
+#[test]
+fn append_does_not_rewrite_a_long_incomplete_page() {
+    const SLOT_COUNT: u32 = 100;
+    let htlc = HtlcRecord {
+        offered_by_us: true,
+        amount_sat: 1,
+        payment_hash: [1; 32],
+        cltv_expiry: 1,
+    };
+    let entry = HistoryEntry {
+        secret: [7; 32],
+        htlcs: vec![htlc; 3],
+    };
+    let chunk = HashedChunk::new(HistoryChunk {
+        previous: HistoryHead::default(),
+        entries: vec![entry.clone(); 62],
+    });
+    let (_directory, store) = create_store();
+    (0..SLOT_COUNT).for_each(|slot| store.preload_history(slot, &chunk).unwrap());
+    let (mut head, mut written_bytes) = (chunk.get_end_head(), 0);
+    for _ in 0..20 {
+        let mut batch = Batch::default();
+        (0..SLOT_COUNT).for_each(|slot| batch.append_history(slot, head, entry.clone()));
+        store.commit(batch).unwrap();
+        head = head.append(&entry);
+        let start_bytes = count_written_bytes();
+        store.flush_history().unwrap();
+        written_bytes += count_written_bytes() - start_bytes;
+    }
+    let append_bytes = written_bytes / 20 / SLOT_COUNT as usize;
+    assert!(append_bytes < 10_000, "{append_bytes} bytes");
+    let chunk = store.read_chunk(0, HistoryRange { start: 0, end: 82 });
+    assert!(chunk.unwrap().unwrap().entries == vec![entry; 82]);
 }

@@ -1,6 +1,6 @@
 //! What the client keeps for each slot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +21,8 @@ use crate::steps::proposer::Proposer;
 #[derive(Default)]
 pub(crate) struct SlotTable {
     entries: RwLock<BTreeMap<Slot, Arc<SlotEntry>>>,
+    /// The same entries. A step looks up its slot about 20 times, and each level of a tree misses the cache.
+    index: RwLock<HashMap<Slot, Arc<SlotEntry>>>,
     funding_key_slots: RwLock<BTreeMap<[u8; 32], Slot>>,
     step_count: AtomicU64,
 }
@@ -87,12 +89,16 @@ impl SlotData {
 
 impl SlotTable {
     pub fn find_entry(&self, slot: Slot) -> Option<Arc<SlotEntry>> {
-        self.entries.read().get(&slot).cloned()
+        self.index.read().get(&slot).cloned()
     }
 
     pub fn get_or_insert_entry(&self, slot: Slot) -> Arc<SlotEntry> {
-        self.find_entry(slot)
-            .unwrap_or_else(|| self.entries.write().entry(slot).or_default().clone())
+        self.find_entry(slot).unwrap_or_else(|| {
+            let mut entries = self.entries.write();
+            let entry = entries.entry(slot).or_default().clone();
+            self.index.write().insert(slot, entry.clone());
+            entry
+        })
     }
 
     pub fn list_entries(&self) -> Vec<(Slot, Arc<SlotEntry>)> {
@@ -197,7 +203,8 @@ impl Client {
         let entry = self.shared.slots.get_or_insert_entry(slot);
         loop {
             let changed = entry.state_changed.notified();
-            match self.get_state(slot) {
+            let certified = entry.data.lock().certified.clone();
+            match certified.map(|certified| certified.state.clone()) {
                 Some(state) if state.sequence > sequence => return state,
                 _ => changed.await,
             }

@@ -109,8 +109,9 @@ impl Client {
 
     /// Returns the K-th highest ledger height of the voters, which K-1 of them cannot raise.
     pub fn get_confirmed_height(&self) -> Option<u32> {
-        let statuses = self.list_statuses();
-        let mut heights = Vec::from_iter(statuses.iter().filter_map(|status| status.ledger_height));
+        let links = self.shared.links.iter();
+        let mut heights =
+            Vec::from_iter(links.filter_map(|link| link.lock().status.as_ref()?.ledger_height));
         heights.sort_unstable();
         heights.into_iter().nth_back(self.get_signer_count() - 1)
     }

@@ -120,11 +120,15 @@ impl Allocator {
         requests.peer_id = requests.peer_id.or(peer_id);
         let previous = Vec::from_iter(requests.iter_budgets().flat_map(iter_outpoints));
         modify(requests);
-        // Bound first, so that an output that stays is never free.
-        (requests.iter_budgets().flat_map(iter_outpoints))
-            .for_each(|outpoint| self.inventory.bind_output(outpoint));
-        (previous.into_iter()).for_each(|outpoint| self.inventory.release_output(outpoint));
-        requests.update_usage(&self.inventory, &mut self.quotas);
+        let mut added = Vec::from_iter(requests.iter_budgets().flat_map(iter_outpoints));
+        let mut removed = previous;
+        // Most steps keep all requests, and the others change only a few.
+        if added != removed {
+            remove_common_outpoints(&mut added, &mut removed);
+            (added.into_iter()).for_each(|outpoint| self.inventory.bind_output(outpoint));
+            (removed.into_iter()).for_each(|outpoint| self.inventory.release_output(outpoint));
+            requests.update_usage(&self.inventory, &mut self.quotas);
+        }
         if requests.iter_budgets().next().is_none() {
             self.slots.remove(&slot);
         }
@@ -164,6 +168,21 @@ impl SlotRequests {
         let usage = Usage::from_outputs(values_sat);
         quotas.replace_usage(peer_id, std::mem::replace(&mut self.usage, usage), usage);
     }
+}
+
+/// Removes the common prefix and the common suffix of `left` and `right` from both.
+fn remove_common_outpoints(left: &mut Vec<OutPoint>, right: &mut Vec<OutPoint>) {
+    while !left.is_empty() && left.last() == right.last() {
+        left.pop();
+        right.pop();
+    }
+    let count = left
+        .iter()
+        .zip(&*right)
+        .take_while(|(left, right)| left == right)
+        .count();
+    left.drain(..count);
+    right.drain(..count);
 }
 
 pub(super) fn iter_outpoints(budget: &Budget) -> impl Iterator<Item = OutPoint> {

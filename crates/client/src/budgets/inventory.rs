@@ -16,6 +16,8 @@ pub(super) struct Inventory {
     request_counts: BTreeMap<OutPoint, u32>,
     /// The outputs of each value that requests name.
     use_by_value: BTreeMap<u64, ValueUse>,
+    /// The number of `outputs` of each value.
+    counts_by_value: BTreeMap<u64, u32>,
     total_sat: u64,
     next_release_index: u64,
 }
@@ -40,7 +42,7 @@ impl Inventory {
     /// Replaces the set of outputs. A new one counts as just released, because voters may lack its block.
     pub fn replace_outputs(&mut self, outputs: impl IntoIterator<Item = FeeOutput>) {
         let previous = std::mem::take(&mut self.outputs);
-        (self.free, self.total_sat) = Default::default();
+        (self.free, self.counts_by_value, self.total_sat) = Default::default();
         (self.use_by_value.values_mut()).for_each(|value_use| value_use.count = 0);
         for output in outputs {
             let entry = previous.get(&output.outpoint).copied().unwrap_or(Entry {
@@ -49,6 +51,7 @@ impl Inventory {
             });
             self.outputs.insert(output.outpoint, entry);
             self.total_sat += entry.value_sat;
+            *self.counts_by_value.entry(entry.value_sat).or_default() += 1;
             if self.request_counts.contains_key(&output.outpoint) {
                 self.count_use(entry.value_sat);
             } else {
@@ -112,6 +115,17 @@ impl Inventory {
                 value_sat,
             }
         })
+    }
+
+    /// Counts the outputs of [`Self::iter_free`].
+    pub fn count_free(&self, min_sat: u64) -> usize {
+        let count: u32 = self
+            .counts_by_value
+            .range(min_sat..)
+            .map(|(_, count)| count)
+            .sum();
+        let uses = self.use_by_value.range(min_sat..);
+        (count - uses.map(|(_, value_use)| value_use.count).sum::<u32>()) as usize
     }
 
     /// Yields all outputs, free or not.
@@ -224,6 +238,10 @@ pub(super) mod tests {
         inventory.replace_outputs(build_default_outputs());
         let budgets = Vec::from_iter((0..6).map(|_| bind_budget(inventory, 200_000).unwrap()));
         assert_eq!(budgets.iter().position(|budget| *budget == first), Some(5));
+        assert_eq!(
+            inventory.count_free(200_000),
+            inventory.iter_free(200_000).count()
+        );
         assert_eq!(inventory.take_peak_counts(), [(256_000, 6)].into());
     }
 

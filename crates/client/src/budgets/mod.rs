@@ -208,13 +208,15 @@ impl BudgetIndex {
 
     fn observe_state(&mut self, state: &SlotState, now: Instant) {
         let slot = state.slot;
-        (self.allocator).modify_requests(slot, get_peer_id(state), |requests| {
-            if count_retirements(&requests.certified) != count_retirements(&state.budgets) {
-                self.ledger_version = None;
-            }
-            requests.certified.clone_from(&state.budgets);
-            (requests.proposed).retain(|(sequence, _)| *sequence > state.sequence);
-        });
+        if !state.budgets.is_empty() || self.allocator.find_requests(slot).is_some() {
+            (self.allocator).modify_requests(slot, get_peer_id(state), |requests| {
+                if count_retirements(&requests.certified) != count_retirements(&state.budgets) {
+                    self.ledger_version = None;
+                }
+                requests.certified.clone_from(&state.budgets);
+                (requests.proposed).retain(|(sequence, _)| *sequence > state.sequence);
+            });
+        }
         let Some(channel) = &state.channel else {
             return;
         };

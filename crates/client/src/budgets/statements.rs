@@ -76,6 +76,11 @@ impl StatementTally {
         (self.collectors.iter()).filter_map(|(key, collector)| collector.as_ref().map(|_| *key))
     }
 
+    fn has_complete_statement(&self) -> bool {
+        (self.collectors.iter())
+            .any(|(_, collector)| collector.as_ref().is_some_and(VoteCollector::has_quorum))
+    }
+
     /// Moves the statements that have a quorum into `index`. Returns whether there was one.
     fn move_complete_statements(&mut self, index: &mut BudgetIndex) -> bool {
         let mut has_moved = false;
@@ -124,6 +129,9 @@ impl Client {
                 _ => Vec::new(),
             };
             let withheld = tally.add_verdicts(cluster, voter, &verdicts);
+            if withheld.is_empty() && !tally.has_complete_statement() {
+                continue;
+            }
             let is_needed = self.with_index(|index| {
                 if tally.move_complete_statements(index) {
                     self.advance_slot(index, slot);

@@ -1,7 +1,11 @@
 //! Admits and ends budgets: in the caller's steps, and otherwise in steps of the client's own.
 
+use std::sync::Arc;
+
 use lnquorum_channel::Side;
-use lnquorum_protocol::{Budget, BudgetVotes, Channel, Operation, Slot, SlotState, Stage};
+use lnquorum_protocol::{
+    Budget, BudgetVotes, Channel, LiveHtlc, Operation, Slot, SlotState, Stage,
+};
 use tokio::time::{Instant, sleep_until};
 
 use super::BudgetIndex;
@@ -66,7 +70,12 @@ impl Client {
     /// Starts the queries, the step and the timer that the budgets of `slot` need. Returns whether a step
     /// is due.
     pub(super) fn advance_slot(&self, index: &mut BudgetIndex, slot: Slot) -> bool {
-        let Some(state) = self.get_state(slot).filter(|_| !self.is_fenced()) else {
+        let has_work = |state: &Arc<SlotState>| {
+            !state.budgets.is_empty() || index.progress.contains_key(&slot)
+        };
+        let Some(state) =
+            (self.get_state(slot)).filter(|state| has_work(state) && !self.is_fenced())
+        else {
             return false;
         };
         let due = self.list_due_statements(index, &state);
@@ -128,13 +137,16 @@ impl Client {
                 && depths.iter().all(Option::is_none);
             // The voters archive the state of a closed channel.
             let (kind, is_urgent) = if can_end && !(is_closed && frees_nothing) {
-                let is_scarce = budget.outputs.iter().any(|output| {
-                    (inventory
-                        .iter_free(output.value_sat)
-                        .nth(MIN_SPARE_OUTPUT_COUNT - 1))
-                    .is_none()
-                });
-                (StatementKind::End, is_idle && is_scarce)
+                let is_scarce = || {
+                    (budget.outputs.iter()).any(|output| {
+                        inventory.count_free(output.value_sat) < MIN_SPARE_OUTPUT_COUNT
+                    })
+                };
+                // The incoming budget is about to end too, and one query then serves both.
+                if !is_closing && is_being_fulfilled(channel, budget) && !is_scarce() {
+                    continue;
+                }
+                (StatementKind::End, is_idle && is_scarce())
             } else if can_admit {
                 (StatementKind::Admission, !is_revocable(channel, budget))
             } else {
@@ -195,6 +207,13 @@ fn is_idle(channel: &Channel) -> bool {
     !channel.is_awaiting_revocation()
         && channel.local_versions.len() == 1
         && (channel.list_updates()).all(|(_, stage)| stage == Stage::Committed)
+}
+
+/// Tells whether the incoming HTLC of `budget` has a fulfillment that is not irrevocable yet.
+fn is_being_fulfilled(channel: Option<&Channel>, budget: &Budget) -> bool {
+    (channel.zip(budget.get_incoming_htlc())).is_some_and(|(channel, htlc)| {
+        (channel.find_htlc(Side::Remote, htlc.id)).is_some_and(LiveHtlc::is_fulfilled)
+    })
 }
 
 /// Tells whether the incoming HTLC of `budget` needs a further step before it can be used.

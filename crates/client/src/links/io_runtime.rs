@@ -6,8 +6,9 @@ use std::thread::available_parallelism;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-const CORES_PER_THREAD: usize = 4;
-const MAX_THREAD_COUNT: usize = 2;
+const CORES_PER_THREAD: usize = 3;
+/// One thread serves about 3,800 arrivals a second.
+const MAX_THREAD_COUNT: usize = 4;
 
 /// A runtime that any task can drop.
 pub(crate) struct IoRuntime(Option<Runtime>);

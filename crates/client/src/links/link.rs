@@ -146,6 +146,21 @@ struct Call {
     table_step_count: Option<u64>,
 }
 
+impl Waiter {
+    fn deliver_response(self, response: Option<Response>) {
+        // A receiver is gone once its quorum has responded.
+        match self {
+            Self::Call(sender) | Self::Transfer(sender) => drop(sender.send(response)),
+            Self::Exchange(voter, inbox) => {
+                if let Some(inbox) = inbox.upgrade() {
+                    inbox.push_response(voter, response);
+                }
+            }
+            Self::Delivery(_) | Self::TableTransfer { .. } => {}
+        }
+    }
+}
+
 impl Call {
     /// Tells whether the call has expired at `now`, and updates `delivered_at`.
     ///
@@ -201,6 +216,7 @@ impl RequestReceiver {
 impl ResponseSender {
     /// Delivers a batch of `(id, response)`. Unknown ids are ignored.
     pub fn deliver_batch(&self, responses: Vec<(u64, Response)>) {
+        let mut deliveries = Vec::with_capacity(responses.len());
         let mut link = self.client.lock_link(self.voter);
         if link.connection_id == self.connection_id {
             let now = Instant::now();
@@ -209,8 +225,13 @@ impl ResponseSender {
                     let round_trip_us = (now - call.sent_at).as_micros();
                     tracing::trace!(target: "timing", voter = self.voter, round_trip_us, "response");
                 }
-                link.handle_response(id, response, now);
+                deliveries.extend(link.handle_response(id, response, now));
             }
+        }
+        // Each woken task needs this lock for its next request.
+        drop(link);
+        for (waiter, response) in deliveries {
+            waiter.deliver_response(response);
         }
     }
 
@@ -321,6 +342,21 @@ impl LinkState {
     }
 
     pub fn send(&mut self, request: Request, waiter: Waiter) {
+        self.queue_request(request, waiter);
+        if let Some(sender) = self.find_idle_sender() {
+            sender.try_send(()).ok();
+        }
+    }
+
+    /// Returns what wakes the [`RequestReceiver`], unless it already has a wakeup.
+    fn find_idle_sender(&self) -> Option<mpsc::Sender<()>> {
+        self.sender
+            .as_ref()
+            .filter(|sender| sender.capacity() > 0)
+            .cloned()
+    }
+
+    fn queue_request(&mut self, request: Request, waiter: Waiter) {
         // The time of a large request says little about the voter's latency for others.
         let is_timed = match &request {
             Request::Propose { step, .. }
@@ -369,12 +405,9 @@ impl LinkState {
         let is_full = self.calls.len() >= MAX_CALL_COUNT
             || is_whole_table
                 && (self.table_request_id).is_some_and(|id| self.calls.contains_key(&id));
-        let Some(sender) = (self.sender.as_ref()).filter(|sender| !is_full && !sender.is_closed())
-        else {
+        if is_full || self.sender.as_ref().is_none_or(mpsc::Sender::is_closed) {
             return self.wake(waiter, None);
-        };
-        // A full channel already holds a wakeup.
-        sender.try_send(()).ok();
+        }
         if is_whole_table {
             self.table_request_id = Some(id);
         }
@@ -397,10 +430,14 @@ impl LinkState {
         }
     }
 
-    fn handle_response(&mut self, id: u64, response: Response, now: Instant) {
-        let Some(call) = self.calls.remove(&id) else {
-            return;
-        };
+    /// Returns the arguments of [`Waiter::deliver_response`], unless `id` is unknown.
+    fn handle_response(
+        &mut self,
+        id: u64,
+        response: Response,
+        now: Instant,
+    ) -> Option<(Waiter, Option<Response>)> {
+        let call = self.calls.remove(&id)?;
         self.last_answered = self.last_answered.max(Some((id, call.sent_at)));
         self.silent_since = (!self.calls.is_empty()).then_some(now);
         let is_timed = self.latency.finish_request(id);
@@ -415,22 +452,24 @@ impl LinkState {
             // It says nothing about the request. The supervisor asks for the proof.
             Response::Refused(Refusal::Fenced) => {
                 self.epoch.answered = None;
-                return self.wake(call.waiter, None);
+                self.record_delivery(&call.waiter, None);
+                return Some((call.waiter, None));
             }
             _ => {}
         }
-        self.wake(call.waiter, Some(response));
+        self.record_delivery(&call.waiter, Some(&response));
+        Some((call.waiter, Some(response)))
     }
 
     fn wake(&mut self, waiter: Waiter, response: Option<Response>) {
-        // A receiver is gone once its quorum has responded.
-        match waiter {
-            Waiter::Call(sender) | Waiter::Transfer(sender) => drop(sender.send(response)),
-            Waiter::Exchange(voter, inbox) => {
-                if let Some(inbox) = inbox.upgrade() {
-                    inbox.push_response(voter, response);
-                }
-            }
+        self.record_delivery(&waiter, response.as_ref());
+        waiter.deliver_response(response);
+    }
+
+    /// Marks the slot of `waiter` as lagging, unless `response` confirms its state.
+    fn record_delivery(&mut self, waiter: &Waiter, response: Option<&Response>) {
+        match *waiter {
+            Waiter::Call(_) | Waiter::Transfer(_) | Waiter::Exchange(..) => {}
             Waiter::TableTransfer {
                 slot,
                 failure_count,
@@ -570,6 +609,12 @@ impl Client {
         {
             self.send_state(&mut link, certified);
         }
-        link.send(request, waiter);
+        link.queue_request(request, waiter);
+        let sender = link.find_idle_sender();
+        // The wakeup can be a system call, and the woken task takes this lock first.
+        drop(link);
+        if let Some(sender) = sender {
+            sender.try_send(()).ok();
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_crypto::{DeviceSet, PointId, TermList};
+use lnquorum_crypto::{DeviceSet, Point, PointId, TermList};
 use lnquorum_protocol::{
     Attested, Cluster, PointProposal, Request, Response, TermStatement, VoterIndex,
 };
@@ -32,9 +32,22 @@ const MAX_SECOND_REPORTER_LATENCY: Duration = Duration::from_secs(1);
 struct TermCollector {
     ids: Arc<Vec<PointId>>,
     reports: Vec<(VoterIndex, Vec<Attested<TermStatement>>)>,
+    /// The first reporter of each term and its point, by the index in `ids` and then by group.
+    first_points: Vec<Option<(VoterIndex, Point)>>,
+    /// The pairs of devices that disagree on a term.
+    disputes: Vec<(VoterIndex, VoterIndex)>,
 }
 
 impl TermCollector {
+    fn new(ids: Arc<Vec<PointId>>) -> Self {
+        Self {
+            ids,
+            reports: Vec::new(),
+            first_points: Vec::new(),
+            disputes: Vec::new(),
+        }
+    }
+
     /// Returns whether `statements` have the expected form. The link authenticates them, so their
     /// signatures matter only in a dispute.
     fn add_report(
@@ -51,7 +64,7 @@ impl TermCollector {
                 vote.voter == device && statement.points.validate(cluster.threshold()).is_ok()
             });
         if is_valid {
-            self.reports.push((device, statements));
+            self.insert_report(cluster, device, statements);
         }
         is_valid
     }
@@ -69,35 +82,44 @@ impl TermCollector {
             .map(move |(_, statements)| &statements[index])
     }
 
-    /// Returns the pairs of devices that disagree on a term.
-    fn list_disputes(&self, cluster: &Cluster) -> Vec<(VoterIndex, VoterIndex)> {
-        let mut disputes = Vec::new();
-        for index in 0..self.ids.len() {
-            let mut first_points = vec![None; cluster.threshold().group_count()];
-            for Attested { statement, vote } in self.iter_statements(index) {
-                for (group_index, point) in statement
-                    .points
-                    .iter_points(cluster.threshold(), vote.voter)
-                {
-                    let (first_device, first_point) =
-                        *first_points[group_index].get_or_insert((vote.voter, point));
-                    if first_point != point {
-                        disputes.push((first_device, vote.voter));
+    /// Adds the well-formed `statements` of `device`, and its disputes with the earlier reporters.
+    fn insert_report(
+        &mut self,
+        cluster: &Cluster,
+        device: VoterIndex,
+        statements: Vec<Attested<TermStatement>>,
+    ) {
+        let group_count = cluster.threshold().group_count();
+        self.first_points.resize(self.ids.len() * group_count, None);
+        for (attested, first_points) in statements
+            .iter()
+            .zip(self.first_points.chunks_mut(group_count))
+        {
+            let points = (attested.statement.points).iter_points(cluster.threshold(), device);
+            for (group_index, point) in points {
+                match first_points[group_index] {
+                    None => first_points[group_index] = Some((device, point)),
+                    Some((first_device, first_point)) if first_point != point => {
+                        self.disputes.push((first_device, device))
                     }
+                    Some(_) => {}
                 }
             }
         }
-        disputes
+        self.reports.push((device, statements));
     }
 
     /// Removes the reports with an invalid signature, and returns their devices.
     fn remove_unsigned_reports(&mut self, cluster: &Cluster) -> DeviceSet {
-        let unsigned = self.reports.extract_if(.., |(_, statements)| {
-            statements
-                .iter()
-                .any(|attested| cluster.verify_attested(attested).is_err())
-        });
-        unsigned.map(|(device, _)| device).collect()
+        let mut unsigned = DeviceSet::EMPTY;
+        for (device, statements) in mem::replace(self, Self::new(self.ids.clone())).reports {
+            if (statements.iter()).all(|attested| cluster.verify_attested(attested).is_ok()) {
+                self.insert_report(cluster, device, statements);
+            } else {
+                unsigned.insert(device);
+            }
+        }
+        unsigned
     }
 
     fn build_lists(&self, cluster: &Cluster) -> Result<Vec<(PointId, TermList)>> {
@@ -137,10 +159,7 @@ impl Client {
         let mut exchange = Exchange::start(self, responsive, request);
         // The report of a slow device is normally too late to be used, so it is asked only on demand.
         let mut unasked = self.list_devices().difference(responsive);
-        let mut collector = TermCollector {
-            ids,
-            reports: Vec::new(),
-        };
+        let mut collector = TermCollector::new(ids);
         let (mut awaited, mut absent) = (self.list_devices(), DeviceSet::EMPTY);
         let (started_at, deadline) = (Instant::now(), self.compute_deadline());
         loop {
@@ -168,7 +187,7 @@ impl Client {
             {
                 exchange.receive(Instant::now() + SLOW_CHECK_INTERVAL).await
             } else {
-                let disputes = collector.list_disputes(cluster);
+                let disputes = collector.disputes.clone();
                 let unsigned = if disputes.is_empty() {
                     DeviceSet::EMPTY
                 } else {
@@ -205,7 +224,7 @@ impl Client {
     /// honest ones. Otherwise a byzantine device can be the only reporter of a group.
     fn has_agreeing_reporters(&self, collector: &TermCollector) -> bool {
         let reporters = collector.list_reporters();
-        let mut disputes = BTreeSet::from_iter(collector.list_disputes(self.cluster()));
+        let mut disputes = BTreeSet::from_iter(collector.disputes.iter().copied());
         for device in reporters.iter() {
             let disputed_by = self.lock_link(device).faults.disputed_by;
             disputes.extend(disputed_by.iter().map(|other| (device, other)));
@@ -280,7 +299,7 @@ impl Client {
     }
 
     fn is_byzantine_voter_suspected(&self, collector: &TermCollector) -> bool {
-        self.has_suspect_device() || !collector.list_disputes(self.cluster()).is_empty()
+        self.has_suspect_device() || !collector.disputes.is_empty()
     }
 
     /// Tells whether two devices are absent, so that one byzantine voter can be the only reporter of a group,

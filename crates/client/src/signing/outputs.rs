@@ -1,10 +1,13 @@
 //! The outputs of certified states: our secrets, and our signatures on the peer's commitments.
 
 use std::fmt;
+use std::future::{Ready, ready};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use futures::FutureExt;
+use futures::future::Either;
 use lnquorum_crypto::{
     CryptoError, JobSignature, PartialSignature, PublicNonce, SchnorrSignature, SigningJob, Terms,
 };
@@ -24,7 +27,7 @@ use crate::signing::session::RunningSession;
 
 /// An output that is being collected, whether or not this future is polled.
 #[derive(Debug)]
-pub struct PendingOutput<T>(JoinHandle<Option<Result<T>>>);
+pub struct PendingOutput<T>(Either<Ready<Result<T>>, JoinHandle<Option<Result<T>>>>);
 
 /// The secret of a revoked commitment of ours.
 #[derive(Clone, PartialEq, Eq)]
@@ -72,7 +75,10 @@ impl<T> Future for PendingOutput<T> {
     type Output = Result<T>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.0).poll(context).map(flatten_task_result)
+        match &mut self.0 {
+            Either::Left(output) => Pin::new(output).poll(context),
+            Either::Right(task) => Pin::new(task).poll(context).map(flatten_task_result),
+        }
     }
 }
 
@@ -109,12 +115,17 @@ impl Client {
         self.collect_secret(&*self.require_state(slot)?).await
     }
 
+    /// Runs the task here until it has to wait. Most outputs arrive with the votes, and need no wakeup.
     pub(crate) fn spawn_output<T, F>(&self, build_task: impl FnOnce(Self) -> F) -> PendingOutput<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        PendingOutput(self.spawn(build_task))
+        let mut task = Box::pin(build_task(self.clone_for_task()));
+        PendingOutput(match task.as_mut().now_or_never() {
+            Some(output) => Either::Left(ready(output)),
+            None => Either::Right(self.spawn(|_| task)),
+        })
     }
 
     /// Collects terms until they give the last secret that `state` revokes.

@@ -212,8 +212,6 @@ impl Node {
         );
         self.unrebuilt_slot_count
             .fetch_add(handles.len(), Ordering::SeqCst);
-        for handle in handles {
-            ChannelTask::spawn_restored(self.clone(), handle);
-        }
+        ChannelTask::spawn_all_restored(self, handles);
     }
 }

@@ -27,6 +27,7 @@ mod session;
 mod settlements;
 mod shutdown;
 mod signing;
+mod start_order;
 mod step;
 mod takeover;
 mod terms;
@@ -39,7 +40,7 @@ use std::time::Duration;
 use bitcoin::Txid;
 use lnquorum_client::{Action, ClientError, ErrorPolicy, Origin};
 use lnquorum_protocol::{Channel, Evidence, Phase, SlotState};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::annotation::Annotation;
@@ -99,6 +100,8 @@ pub(crate) struct ChannelTask {
     error_policy: ErrorPolicy,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
+    /// Delays the start of a further channel until this one is rebuilt.
+    start_permit: Option<OwnedSemaphorePermit>,
     /// The id of the first incoming HTLC that this process has received itself.
     first_received_htlc_id: u64,
     /// Whether the history is known to have the channel's first entry.
@@ -123,6 +126,10 @@ pub(crate) enum Interruption {
 impl ChannelTask {
     /// Starts the task of a channel that existed before the node's start.
     pub fn spawn_restored(node: Arc<Node>, handle: Arc<ChannelHandle>) {
+        tokio::spawn(Self::restore(node, handle).run());
+    }
+
+    fn restore(node: Arc<Node>, handle: Arc<ChannelHandle>) -> Box<Self> {
         // Ids and tickets never repeat, so an outdated note is incomplete but not wrong.
         let note = (node.client.get_logged_note(handle.slot)).and_then(|note| Note::decode(&note));
         let mut task = Self::new(node, handle, note.unwrap_or_default());
@@ -136,7 +143,7 @@ impl ChannelTask {
         if is_close_requested(&task.node, task.handle.slot, true) {
             tokio::spawn(continue_force_close(task.node.clone(), task.handle.clone()));
         }
-        tokio::spawn(task.run());
+        task
     }
 
     /// Starts the task of a channel that was just opened on `connection`.
@@ -178,6 +185,7 @@ impl ChannelTask {
             is_warmed: false,
             error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
+            start_permit: None,
             first_received_htlc_id: 0,
             has_account: false,
             update_timestamp: 0,
@@ -365,6 +373,7 @@ impl ChannelTask {
     }
 
     fn mark_rebuilt(&mut self) {
+        self.start_permit = None;
         if std::mem::take(&mut self.is_unrebuilt) {
             self.node
                 .unrebuilt_slot_count

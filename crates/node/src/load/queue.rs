@@ -5,35 +5,42 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// With a backlog, the timeout is shorter by this factor.
-const BACKLOG_TIMEOUT_DIVISOR: u32 = 5;
-
-/// With a backlog, at least one of this many admissions goes to the channel that has waited longest.
-const ADMISSIONS_PER_OLDEST_CHANNEL: u32 = 8;
-
-/// How long the HTLC of an admitted channel may have waited and still be forwarded. The refusal of an
-/// older one shares the updates of the channel's new HTLC. Its forward would need updates on another
-/// channel, and so multiply the load after an overload has ended.
+/// How long an HTLC may have waited and still be forwarded, unless an overload continues.
 const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(5);
 
-/// First in, first out, until a channel has waited longer than the timeout. From then until the
-/// queue is empty it has a backlog, which new HTLCs overtake, so that the backlog does not delay
-/// the traffic after an overload.
+/// From this age of its oldest HTLC on, a channel precedes all others. Peers disconnect after about a minute.
+pub(super) const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
+
+/// The unanswered HTLCs of a waiting channel.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Demand {
+    /// The arrival of the oldest one, which may be refused already.
+    pub oldest_at: Instant,
+    /// The arrival of the newest one that can still be forwarded.
+    pub newest_at: Option<Instant>,
+    /// The number of those that can still be forwarded.
+    pub htlc_count: usize,
+}
+
+/// First in, first out, until a channel has waited longer than the timeout behind many HTLCs. From then until
+/// the queue is empty it has a backlog, which new HTLCs overtake, so that the backlog does not delay the
+/// traffic after an overload.
 pub(super) struct AdmissionQueue<T> {
     timeout: Duration,
     /// By id, which is the order of arrival.
     entries: BTreeMap<u64, Entry<T>>,
-    /// Each entry's `last_add_at` and id.
-    add_times: BTreeSet<(Instant, u64)>,
+    /// Each entry's `oldest_at` and id.
+    oldest_times: BTreeSet<(Instant, u64)>,
+    /// Each entry's `newest_at`, if it has one, and id.
+    newest_times: BTreeSet<(Instant, u64)>,
+    htlc_count: usize,
     next_id: u64,
     has_backlog: bool,
-    /// Admissions of new HTLCs since the last one of the oldest channel.
-    overtaking_count: u32,
 }
 
 struct Entry<T> {
     queued_at: Instant,
-    last_add_at: Instant,
+    demand: Demand,
     value: T,
 }
 
@@ -42,10 +49,11 @@ impl<T> AdmissionQueue<T> {
         Self {
             timeout,
             entries: BTreeMap::new(),
-            add_times: BTreeSet::new(),
+            oldest_times: BTreeSet::new(),
+            newest_times: BTreeSet::new(),
+            htlc_count: 0,
             next_id: 0,
             has_backlog: false,
-            overtaking_count: 0,
         }
     }
 
@@ -53,8 +61,8 @@ impl<T> AdmissionQueue<T> {
         self.entries.is_empty()
     }
 
-    pub fn contains(&self, id: u64) -> bool {
-        self.entries.contains_key(&id)
+    pub fn get_htlc_count(&self) -> usize {
+        self.htlc_count
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -63,11 +71,7 @@ impl<T> AdmissionQueue<T> {
 
     /// Returns how long a waiting HTLC counts as new.
     pub fn get_timeout(&self) -> Duration {
-        if self.has_backlog {
-            self.timeout / BACKLOG_TIMEOUT_DIVISOR
-        } else {
-            self.timeout
-        }
+        self.timeout
     }
 
     /// Returns [`MAX_ADMISSION_DELAY`], or the timeout if that is longer.
@@ -75,111 +79,146 @@ impl<T> AdmissionQueue<T> {
         MAX_ADMISSION_DELAY.max(self.timeout)
     }
 
-    /// Appends a channel whose newest HTLC arrived at `last_add_at`, and returns its id.
-    pub fn push(&mut self, value: T, last_add_at: Instant, now: Instant) -> u64 {
+    /// Appends a channel, and returns its id.
+    pub fn push(&mut self, value: T, demand: Demand, now: Instant) -> u64 {
         let id = self.next_id;
         self.next_id += 1;
         let entry = Entry {
             queued_at: now,
-            last_add_at,
+            demand,
             value,
         };
         self.entries.insert(id, entry);
-        self.add_times.insert((last_add_at, id));
+        self.insert_demand(id, demand);
         id
     }
 
-    /// Records the arrival of a channel's newest HTLC. Returns whether `id` is still queued.
-    pub fn set_last_add_time(&mut self, id: u64, last_add_at: Instant) -> bool {
+    /// Replaces the demand of a channel. Returns whether `id` is still queued.
+    pub fn set_demand(&mut self, id: u64, demand: Demand) -> bool {
         let Some(entry) = self.entries.get_mut(&id) else {
             return false;
         };
-        self.add_times.remove(&(entry.last_add_at, id));
-        self.add_times.insert((last_add_at, id));
-        entry.last_add_at = last_add_at;
+        let previous = std::mem::replace(&mut entry.demand, demand);
+        if previous != demand {
+            self.remove_demand(id, previous);
+            self.insert_demand(id, demand);
+        }
         true
     }
 
     pub fn remove(&mut self, id: u64) -> Option<T> {
         let entry = self.entries.remove(&id)?;
-        self.add_times.remove(&(entry.last_add_at, id));
+        self.remove_demand(id, entry.demand);
         self.has_backlog &= !self.entries.is_empty();
         Some(entry.value)
     }
 
-    /// Removes the next channel to admit. If no HTLC is new, it does so only if `allows_background`.
+    /// Starts a backlog if more than `max_htlc_count` HTLCs wait, and one has done so for the timeout. Fewer
+    /// are what a short stall leaves, and they are all forwarded.
+    pub fn detect_backlog(&mut self, max_htlc_count: usize, now: Instant) {
+        if let Some((_, first)) = self.entries.first_key_value() {
+            let delay = now - first.queued_at;
+            self.has_backlog |= (delay > self.timeout && self.htlc_count > max_htlc_count)
+                || delay > 2 * self.get_max_delay();
+        }
+    }
+
+    /// Removes the next channel to admit. If no HTLC is new or overdue, it does so only if `allows_background`.
     /// A channel that can still forward then comes first, or a short stall would put its HTLC behind
     /// the whole backlog.
     pub fn pop(&mut self, allows_background: bool, now: Instant) -> Option<T> {
-        let (&oldest_id, oldest) = self.entries.first_key_value()?;
-        self.has_backlog |= now - oldest.queued_at > self.timeout;
         if !self.has_backlog {
-            return self.remove(oldest_id);
+            return self.remove(*self.entries.first_key_value()?.0);
         }
-        let &(last_add_at, newest_id) = self.add_times.last()?;
-        let delay = now - last_add_at;
-        if delay >= self.get_timeout() && !allows_background {
-            None
-        } else if delay < self.get_max_delay()
-            && self.overtaking_count + 1 < ADMISSIONS_PER_OLDEST_CHANNEL
-        {
-            self.overtaking_count += 1;
-            self.remove(newest_id)
-        } else {
-            self.overtaking_count = 0;
-            self.remove(oldest_id)
+        let &(oldest_at, oldest_id) = self.oldest_times.first()?;
+        let find_newest = |max_delay| {
+            let newest = self.newest_times.last();
+            newest.filter(|(newest_at, _)| now - *newest_at < max_delay)
+        };
+        let id = match (now - oldest_at >= ANSWER_DEADLINE, allows_background) {
+            (true, _) => oldest_id,
+            (false, true) => find_newest(self.get_max_delay()).map_or(oldest_id, |&(_, id)| id),
+            (false, false) => find_newest(self.timeout)?.1,
+        };
+        self.remove(id)
+    }
+
+    fn insert_demand(&mut self, id: u64, demand: Demand) {
+        self.oldest_times.insert((demand.oldest_at, id));
+        (self.newest_times).extend(demand.newest_at.map(|newest_at| (newest_at, id)));
+        self.htlc_count += demand.htlc_count;
+    }
+
+    fn remove_demand(&mut self, id: u64, demand: Demand) {
+        self.oldest_times.remove(&(demand.oldest_at, id));
+        if let Some(newest_at) = demand.newest_at {
+            self.newest_times.remove(&(newest_at, id));
         }
+        self.htlc_count -= demand.htlc_count;
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_millis(500);
 
+    /// Returns the demand of one HTLC.
+    pub fn build_demand(arrived_at: Instant) -> Demand {
+        Demand {
+            oldest_at: arrived_at,
+            newest_at: Some(arrived_at),
+            htlc_count: 1,
+        }
+    }
+
     /// Returns a queue with the values `0..count`, which are also their ids.
     fn build_queue(count: u64, now: Instant) -> AdmissionQueue<u64> {
         let mut queue = AdmissionQueue::new(TIMEOUT);
-        (0..count).for_each(|value| assert_eq!(queue.push(value, now, now), value));
+        (0..count).for_each(|value| assert_eq!(queue.push(value, build_demand(now), now), value));
         queue
     }
 
     fn pop_all(queue: &mut AdmissionQueue<u64>, allows_background: bool, now: Instant) -> Vec<u64> {
+        queue.detect_backlog(3, now);
         std::iter::from_fn(|| queue.pop(allows_background, now)).collect()
     }
 
     #[test]
-    fn short_queue_is_first_in_first_out() {
+    fn brief_or_short_queue_is_first_in_first_out() {
         let start = Instant::now();
-        let mut queue = build_queue(5, start);
-        assert_eq!(pop_all(&mut queue, false, start + TIMEOUT), [0, 1, 2, 3, 4]);
-        assert_eq!(queue.get_timeout(), TIMEOUT);
+        let popped = pop_all(&mut build_queue(5, start), false, start + TIMEOUT);
+        assert_eq!(popped, [0, 1, 2, 3, 4]);
+        let now = start + MAX_ADMISSION_DELAY;
+        assert_eq!(pop_all(&mut build_queue(3, start), false, now), [0, 1, 2]);
     }
 
     #[test]
-    fn new_htlcs_overtake_a_backlog_without_starving_it() {
+    fn new_htlcs_overtake_a_backlog_until_its_deadline() {
         let start = Instant::now();
-        let (mut queue, now) = (build_queue(14, start), start + MAX_ADMISSION_DELAY);
-        queue.push(14, now, now);
-        (5..14).for_each(|id| assert!(queue.set_last_add_time(id, now)));
-        assert_eq!(
-            pop_all(&mut queue, false, now),
-            [14, 13, 12, 11, 10, 9, 8, 0, 7, 6, 5]
-        );
-        assert!(queue.get_timeout() < TIMEOUT);
-        assert!(!queue.set_last_add_time(8, now));
-        assert_eq!(pop_all(&mut queue, true, now), [1, 2, 3, 4]);
-        assert_eq!(queue.get_timeout(), TIMEOUT);
+        let (mut queue, now) = (build_queue(5, start), start + MAX_ADMISSION_DELAY);
+        queue.push(5, build_demand(now), now);
+        let demand = Demand {
+            oldest_at: start,
+            ..build_demand(now)
+        };
+        assert!(queue.set_demand(3, demand));
+        assert_eq!(pop_all(&mut queue, false, now), [5, 3]);
+        assert!(queue.has_backlog() && !queue.set_demand(3, demand));
+        let now = start + ANSWER_DEADLINE;
+        queue.push(6, build_demand(now), now);
+        assert_eq!(pop_all(&mut queue, false, now), [0, 1, 2, 4, 6]);
+        assert!(!queue.has_backlog());
     }
 
     #[test]
     fn htlc_that_missed_its_admission_is_forwarded_before_the_backlog_is_refused() {
         let start = Instant::now();
         let (mut queue, add_time) = (build_queue(3, start), start + MAX_ADMISSION_DELAY);
-        queue.push(3, add_time, add_time);
+        queue.push(3, build_demand(add_time), add_time);
         let now = add_time + 2 * TIMEOUT;
-        assert_eq!(queue.pop(false, now), None);
+        assert!(pop_all(&mut queue, false, now).is_empty());
         assert_eq!(pop_all(&mut queue, true, now), [3, 0, 1, 2]);
     }
 }

@@ -16,6 +16,13 @@ const QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The fraction of the capacity up to which the backlog adds to the load of the new HTLCs.
 const BACKGROUND_UTILIZATION: f64 = 0.5;
 
+/// The steps of a forward that shares none with another.
+const STEPS_PER_FORWARD: f64 = 7.0;
+
+/// A backlog has more HTLCs than this, and than the cluster forwards in [`MIN_BACKLOG_DURATION`].
+const MIN_BACKLOG_HTLC_COUNT: usize = 512;
+const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(2);
+
 const INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_COUNT: usize = 8;
 
@@ -33,14 +40,17 @@ pub(super) struct StepWindow {
     peak_steps_per_s: f64,
     /// The mean duration of the steps of the last complete interval.
     mean_duration: Duration,
+    /// The rate of the peers' new HTLCs in that interval.
+    arrivals_per_s: f64,
 }
 
 struct Interval {
     started_at: Instant,
     step_count: u32,
+    arrival_count: usize,
     min_duration: Duration,
     total_duration: Duration,
-    /// Whether the active steps were ever fewer than the window's size.
+    /// Whether the active steps were ever fewer than the forward limit.
     had_free_capacity: bool,
 }
 
@@ -49,6 +59,33 @@ impl StepWindow {
     pub fn get_size(&self, has_backlog: bool) -> usize {
         let queued_count = self.count_steps(QUEUE_DELAY);
         self.count_steps(self.base_duration) + queued_count.max(get_min_queued_count(has_backlog))
+    }
+
+    /// Returns the larger size below which an overloaded node forwards the HTLCs of a commitment that it must
+    /// hold anyway. Half of their cost is spent, so they precede the admission of another channel.
+    pub fn get_forward_limit(&self, has_backlog: bool) -> usize {
+        self.get_size(has_backlog) * 3 / 2 + MIN_QUEUED_STEP_COUNT
+    }
+
+    /// Returns how many HTLCs can wait without being a backlog.
+    pub fn get_max_queued_htlc_count(&self) -> usize {
+        let step_count = self.peak_steps_per_s * MIN_BACKLOG_DURATION.as_secs_f64();
+        ((step_count / STEPS_PER_FORWARD) as usize).max(MIN_BACKLOG_HTLC_COUNT)
+    }
+
+    /// Tells whether HTLCs arrive faster than the cluster has forwarded them since the backlog began.
+    pub fn is_demand_above_capacity(&self) -> bool {
+        self.arrivals_per_s * STEPS_PER_FORWARD > self.peak_steps_per_s
+    }
+
+    pub fn get_mean_duration(&self) -> Duration {
+        self.mean_duration
+    }
+
+    pub fn count_arrivals(&mut self, htlc_count: usize) {
+        if let Some(last) = self.intervals.back_mut() {
+            last.arrival_count += htlc_count;
+        }
     }
 
     /// Returns the smaller size below which the backlog is admitted without a new HTLC. It
@@ -62,31 +99,35 @@ impl StepWindow {
             .max((target_steps_per_s * self.mean_duration.as_secs_f64()).round() as usize)
     }
 
-    /// Records a step that finished at `now`, and left `active_count` others.
+    /// Records a step that finished at `now`, and left `active_count` others. Returns whether the estimates
+    /// have been updated.
     pub fn add_step(
         &mut self,
         duration: Duration,
         active_count: usize,
         has_backlog: bool,
         now: Instant,
-    ) {
-        let had_free_capacity = active_count < self.get_size(has_backlog);
+    ) -> bool {
+        let had_free_capacity = active_count < self.get_forward_limit(has_backlog);
         match self.intervals.back_mut() {
             Some(last) if now - last.started_at < INTERVAL => {
                 last.step_count += 1;
                 last.total_duration += duration;
                 last.min_duration = last.min_duration.min(duration);
                 last.had_free_capacity |= had_free_capacity;
+                false
             }
             _ => {
                 self.update_estimate(has_backlog, now);
                 self.intervals.push_back(Interval {
                     started_at: now,
                     step_count: 1,
+                    arrival_count: 0,
                     min_duration: duration,
                     total_duration: duration,
                     had_free_capacity,
                 });
+                true
             }
         }
     }
@@ -106,6 +147,7 @@ impl StepWindow {
             return;
         };
         self.steps_per_s = f64::from(last.step_count) / (now - last.started_at).as_secs_f64();
+        self.arrivals_per_s = last.arrival_count as f64 / (now - last.started_at).as_secs_f64();
         self.mean_duration = last.total_duration / last.step_count;
         let step_count: u32 = (self.intervals.iter().map(|interval| interval.step_count)).sum();
         let mean_steps_per_s =

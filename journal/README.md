@@ -125,6 +125,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [What a watchtower's pass reads](watchtower-passes.md)
 - [The figures of 0.4.0, and those that they replace](release-figures.md)
 - [Why a restart waited for a slow device](reconnect-storm.md)
+- [A takeover with 100,000 channels](large-takeover.md)
 
 ## Tests
 

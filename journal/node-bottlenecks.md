@@ -54,3 +54,29 @@ which this short run does not exercise.
 
 The busiest channel of `full_channel.toml` had a median of 279 ms, against 422 at `058acfe` in the run before it, and 392 in another
 run. That of `full_channel_isolated.toml` had 122.
+
+## Locks and wakeups
+
+A profile with budgets at 1,200 arrivals/s on 16 shared cores was still flat: the kernel 26%, Ed25519 verification 7%, the check of our signatures 6%, allocation and copies 9%. The changes below gain **6% together,** so the goal of 1.2 ms an arrival is missed.
+None was timed alone; the shares are from that profile.
+
+| Change | Share that it addresses |
+|---|---|
+| Responses and wakeups are delivered after a link's lock is released | 2.3% in contention for that lock |
+| An output that came with the votes is computed without a task | two of a step's three spawns |
+| Disputes on term points are found once for each report | 1.1% |
+| Slots are found by hash | 0.8% with 2,000 channels, and more in a deeper tree |
+| The allocator binds only changed outputs, counts the free ones by value, and skips slots without budgets | 3.3% under the index's lock |
+| A fulfilled forward's two budgets share one query for their ends, unless outputs are scarce | one round of all voters |
+
+One run each with 2,000 channels at 1,600 arrivals/s, on an idle machine with 32 AMD EPYC vCPUs. CPU in microseconds an arrival, before and after:
+
+| | Node | A device | A witness |
+|---|---|---|---|
+| without budgets | 2,137; 2,018 | 1,853; 1,829 | 496; 477 |
+| with budgets | 2,474; 2,332 | 1,776; 1,676 | 660; 604 |
+
+The links now get a thread for every three cores, up to four. That was not measured at a rate that needs it.
+With 25,000 channels and budgets, an overload cost the node 2.9 ms for each completed arrival, refusals included. No cost that grows with the channel count showed there.
+
+**What did not help.** Large pages and a later purge in mimalloc changed nothing (2,065 against 2,038). Four worker threads in the node and the peers took 1,598, but tripled the median latency on 16 cores. Whether the node alone gains from fewer is open.

@@ -141,3 +141,35 @@ At G = 0.8 C that is 48 s of the whole cluster after 120 s, less what merges. On
 
 **Backpressure on the sockets was again not built.** An HTLC that waits in a socket is signed all the same, and its peer retransmits it after a disconnection. It would move the backlog without shortening it.
 Only a peer that offers no HTLC makes a refusal free. That needs gossip with disabled channels, which neither the reference node nor the simulated peers have.
+
+## Refusals wait before each step
+
+These rules replace those of [the section above](#the-resulting-rules).
+
+Only a refusal's first step waited. Its other two or three competed with the forwards, and a busy channel never became idle enough to wait again. An outgoing HTLC also released its channel's waiting ones without any limit.
+
+- A channel waits before **each** step that would advance only new or refused HTLCs.
+- A queue is a backlog once a channel has waited `max_mean_step_ms` behind more than 512 HTLCs and 2 s of capacity, or for 10 s. Until then it is first in, first out, so a short stall refuses nothing.
+- With a backlog, an HTLC is accepted or refused in the step that holds it. It is accepted while the active channels and the forwards about to start are below 1.5 windows.
+- An HTLC that has waited longer than `max_mean_step_ms` gets that limit only while arrivals exceed the capacity. Its incoming half is paid for, so it is then the cheapest to forward. Afterwards it would prolong the overload, and gets only spare capacity, up to an age of 5 s.
+- The oldest channel no longer gets every eighth admission. It precedes all others once its HTLC is 20 s old.
+
+One run each, alternating, on an idle machine with 32 AMD EPYC vCPUs. The second figure of each pair also has the [CPU savings](node-bottlenecks.md#locks-and-wakeups). All passed their history checks.
+The capacity was not measured separately; the CPU time of an arrival suggests 2,200 to 2,400 a second.
+
+| Burst | Goodput in it, before and after | `recovery_ms` | Longest wait, s | Median of forwarded arrivals, ms | Refused |
+|---|---|---|---|---|---|
+| 7,500/s for 10 s, 2,000 channels | 2,143; 2,230 | 3,700; 1,500 | 11.7; 13.0 | 459; 392 | 11,063; 11,715 |
+| 25,000/s for 5 s, 2,000 channels, budgets | 1,445; 1,934 | 13,900; **7,600** | 18.6; 13.8 | 2,796; 426 | 16,021; **24,739** |
+| 6,500/s for 10 s, 25,000 channels, budgets | 1,878; 1,906 | 3,000; 1,600 | 21.0; 20.0 | 308; 304 | 9,974; 10,171 |
+
+**At 10 times the capacity the target of 3 s is missed, and more forwards are refused.** The earlier rules forwarded most of the burst late, in large batches, and kept every new forward waiting for 3 s meanwhile.
+Now the burst is refused. A new forward still has to hold the waiting HTLCs of both its channels, and on 2,000 channels nearly all have some. From two runs on a loaded machine, a refusal in a batch costs a device about 0.9 ms, a sixth of a forward.
+So 5 s at 10 times the capacity leave about 7 s of work. The generator also releases the forwards that waited for a full channel after the burst.
+
+**Not shown:** a gain in goodput with many channels, and any run with 100,000 channels or an overload of minutes. There the deadline must lower the goodput, by the floor above.
+`completed_per_s` of a whole run falls when a backlog drains in the background, because it covers the drain. `burst.completed_per_s` does not, but it includes the second in which the first forwards complete.
+
+**Not built:** preferring the forwards whose outgoing channel has no waiting HTLCs. It would confine a burst to a few channels with large batches, but needs each onion peeled before its refusal.
+
+`LNQUORUM_LOG=info,admission=trace` logs the window, the backlog and the step rate four times a second.

@@ -11,6 +11,7 @@ use lnquorum_protocol::{
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{RecordReader, StorageError};
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY, VoterError, open_records};
+use rayon::prelude::*;
 
 use crate::link::build_response_error;
 use crate::{AdminError, VoterConnection};
@@ -119,22 +120,21 @@ impl OwnRecordReader {
 impl StoredSlots {
     fn scan(store: RecordReader) -> Result<Self, AdminError> {
         let mut slots = BTreeSet::new();
-        store.scan(RECORD_TABLE, |key, _| {
+        for key in store.list_keys(RECORD_TABLE)? {
             if let RecordKey::Certified(slot) | RecordKey::Votes(slot) =
-                borsh::from_slice(key).map_err(RecordError::from)?
+                borsh::from_slice(&key).map_err(RecordError::from)?
             {
                 slots.insert(slot);
             }
-            Ok::<_, AdminError>(())
-        })?;
+        }
         Ok(Self { store, slots })
     }
 
     fn read_page(&self, first_slot: Slot) -> Result<OwnRecordPage, AdminError> {
         let mut slots = self.slots.range(first_slot..).copied();
-        let records = slots
-            .by_ref()
-            .take(OWN_RECORD_SLOT_COUNT as usize)
+        let page_slots = Vec::from_iter(slots.by_ref().take(OWN_RECORD_SLOT_COUNT as usize));
+        let records = page_slots
+            .into_par_iter()
             .map(|slot| self.read_record(slot));
         Ok(OwnRecordPage {
             records: records.collect::<Result<_, _>>()?,

@@ -1,6 +1,7 @@
 //! Reading the records of a stopped store without changing any of its files.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
@@ -12,11 +13,14 @@ use crate::journal::Overlay;
 use crate::records::{list_segment_paths, order_segments};
 use crate::segment::Segment;
 use crate::table::{RecordTable, scan_pages};
+use crate::value_log::ValueIndex;
 
 /// The records of a data directory of any supported format, also after a crash. It keeps a
 /// [`Store`](crate::Store) from opening the directory.
 pub struct RecordReader {
     database: Mutex<RecordTable>,
+    /// That of `database`, for concurrent reads.
+    value_index: Option<Arc<ValueIndex>>,
     /// The writes that the table lacks.
     overlay: Overlay,
     _lock: DirectoryLock,
@@ -44,6 +48,7 @@ impl RecordReader {
             }
         }
         Ok(Self {
+            value_index: table.get_value_index(),
             database: Mutex::new(table),
             overlay,
             _lock: lock,
@@ -61,8 +66,32 @@ impl RecordReader {
         let key = encode_key(table, key.as_ref());
         match self.overlay.0.get(&key) {
             Some(value) => Ok(value.clone()),
-            None => self.database.lock().read_record(&key),
+            None => match &self.value_index {
+                Some(index) => index.read_record(&key),
+                None => self.database.lock().read_record(&key),
+            },
         }
+    }
+
+    /// Lists the keys of `table` in order. In a log-structured store, it reads and checks no value.
+    pub fn list_keys(&self, table: Table) -> Result<Vec<Vec<u8>>> {
+        let Some(index) = &self.value_index else {
+            let mut keys = Vec::new();
+            self.scan(table, |key, _| {
+                keys.push(key.to_vec());
+                Ok::<_, StorageError>(())
+            })?;
+            return Ok(keys);
+        };
+        let mut keys = index.list_keys(table);
+        for (key, value) in (self.overlay.0.iter()).filter(|(key, _)| key.first() == Some(&table.0))
+        {
+            match value {
+                Some(_) => keys.insert(key.clone()),
+                None => keys.remove(key),
+            };
+        }
+        Ok(keys.into_iter().map(|key| key[1..].to_vec()).collect())
     }
 
     /// Calls `visit` with the key and value of each record of `table`, in key order.

@@ -1,6 +1,6 @@
 //! The voter's records in its [`Store`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -62,17 +62,16 @@ pub fn open_store(directory: &VoterDirectory) -> Result<Store, VoterError> {
 /// Returns the writes that replace the steps that a crash has left with their states, as a clean
 /// stop does.
 fn replay_steps(directory: &VoterDirectory, reader: &RecordReader) -> Result<Batch, VoterError> {
-    let (mut slots, mut values) = (BTreeSet::new(), BTreeMap::new());
-    reader.scan(RECORD_TABLE, |encoded_key, value| {
-        let key = borsh::from_slice(encoded_key).map_err(RecordError::from)?;
+    let (mut slots, mut values) = (BTreeSet::new(), Vec::new());
+    for encoded_key in reader.list_keys(RECORD_TABLE)? {
+        let key = borsh::from_slice(&encoded_key).map_err(RecordError::from)?;
         if let RecordKey::Step(slot, _) = key {
             slots.insert(slot);
         }
         if matches!(key, RecordKey::Step(..) | RecordKey::Administration) {
-            values.insert(encoded_key.to_vec(), value.to_vec());
+            values.extend(reader.get(RECORD_TABLE, encoded_key)?);
         }
-        Ok::<_, VoterError>(())
-    })?;
+    }
     if slots.is_empty() {
         return Ok(Batch::default());
     }
@@ -86,7 +85,7 @@ fn replay_steps(directory: &VoterDirectory, reader: &RecordReader) -> Result<Bat
         }
     }
     values
-        .values()
+        .iter()
         .try_for_each(|value| voter.load_record(value))?;
     voter.checkpoint_states();
     Ok(build_batch(voter.take_writes()))

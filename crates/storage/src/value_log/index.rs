@@ -180,6 +180,13 @@ impl ValueIndex {
         Ok(records)
     }
 
+    /// Lists the keys of `table`, with their prefix.
+    pub fn list_keys(&self, table: Table) -> BTreeSet<Vec<u8>> {
+        let state = self.state.read();
+        let keys = (state.locations.keys()).filter(|key| key.first() == Some(&table.0));
+        keys.map(|key| key.to_vec()).collect()
+    }
+
     pub(super) fn contains_key(&self, key: &[u8]) -> bool {
         self.state.read().locations.contains_key(key)
     }

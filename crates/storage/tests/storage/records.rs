@@ -309,6 +309,8 @@ fn check_newest_writes((mut directory, mut store): (tempfile::TempDir, Store)) {
                 };
                 (RecordReader::open(image.path()).unwrap().scan(TABLE, visit)).unwrap();
                 assert_eq!(records, expected);
+                let keys = RecordReader::open(image.path()).unwrap().list_keys(TABLE);
+                assert!(keys.unwrap().iter().eq(expected.keys()));
                 store = Store::open(image.path()).unwrap();
                 directory = image;
             }

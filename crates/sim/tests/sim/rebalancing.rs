@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
-    Attested, Backing, ChargeSubject, CreditReport, Limits, Operation, Request, Response, Route,
-    Rule, Ticket, Update, VoterIndex, build_return_preimage,
+    Attested, Backing, ChargeSubject, CreditReport, Evidence, Limits, Operation, Request, Response,
+    Route, Rule, Source, Ticket, Update, VoterIndex, build_return_preimage,
 };
 use lnquorum_testkit::ledger::LaggingLedger;
 use lnquorum_testkit::script::{
@@ -199,6 +199,71 @@ fn return_that_backs_a_forward_is_no_credit() {
     let updates = vec![Update::Fulfill { htlc_id, preimage }];
     (testbed.incoming.send_updates(&mut testbed.node, updates)).unwrap();
     testbed.assert_part_refused(1, 1000);
+}
+
+/// Uses one incoming HTLC for a paid forward and as a return. Its channel closes 3 blocks ahead of the ledger
+/// of device 0, so the other voters drop the preimage, which is the evidence for the removal of the route.
+fn assert_unrouted_forward_is_no_credit(unroutes_in_last_step: bool) {
+    let mut testbed = Testbed::start_after_first_part();
+    let (preimage, htlc_id, ticket) = (build_part_preimage(0), 0, 1);
+    let closing = testbed.incoming.peer.commitments.last().unwrap().clone();
+    testbed.receive_htlc(preimage, LIMIT_MSAT);
+    let Testbed {
+        cluster,
+        node,
+        outgoing,
+        incoming,
+    } = &mut testbed;
+    let route = Route {
+        slot: 1,
+        ticket,
+        amount_msat: LIMIT_MSAT,
+        cltv_expiry: EXPIRY - 100,
+    };
+    (node.submit(2, vec![Operation::RouteHtlc { htlc_id, route }])).unwrap();
+    let add = Update::Add {
+        amount_msat: route.amount_msat,
+        payment_hash: compute_payment_hash(&preimage),
+        cltv_expiry: route.cltv_expiry,
+        funding: (ticket, Backing::Forward(Source { slot: 2, htlc_id })),
+    };
+    outgoing.send_updates(node, vec![add]).unwrap();
+    let fulfill = Update::Fulfill {
+        htlc_id: 1,
+        preimage,
+    };
+    outgoing.receive_updates(node, vec![fulfill]).unwrap();
+
+    let (ledger, tip_height) = (cluster.ledger.clone(), cluster.ledger.get_height());
+    cluster.hosts[0].lock().ledger = Arc::new(LaggingLedger { ledger, tip_height });
+    (cluster.ledger.mine_transactions(&[closing.transaction])).unwrap();
+    cluster.ledger.mine(2);
+    let evidence = Evidence::Ledger {
+        per_commitment_point: closing.content.per_commitment_point,
+    };
+    (node.submit(1, vec![Operation::ForgetPreimage { ticket, evidence }])).unwrap();
+
+    (incoming.sign_remote(node, vec![Update::Fulfill { htlc_id, preimage }])).unwrap();
+    incoming.store_remote_secret(node).unwrap();
+    incoming.hold_local(node, Vec::new()).unwrap();
+    let evidence = Evidence::Certified;
+    let mut operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
+    let revocation = node.build_revocation(2).unwrap();
+    operations.extend(unroutes_in_last_step.then(|| revocation.clone()));
+    if node.submit(2, operations).is_ok() && !unroutes_in_last_step {
+        node.submit(2, vec![revocation]).unwrap();
+    }
+    testbed.assert_part_refused(2, LIMIT_MSAT);
+}
+
+#[test]
+fn paid_forward_whose_route_is_removed_is_no_credit() {
+    assert_unrouted_forward_is_no_credit(false);
+}
+
+#[test]
+fn paid_forward_whose_route_is_removed_by_its_last_step_is_no_credit() {
+    assert_unrouted_forward_is_no_credit(true);
 }
 
 /// A customer paid an invoice before the node was compromised, while device 0 lagged.

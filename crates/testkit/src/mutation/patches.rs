@@ -402,8 +402,8 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // An incoming HTLC is routed again on any evidence.
     (
         "crates/protocol/src/transition/links.rs",
-        "is_listed || !is_routable",
-        r#"is_listed || !is_routable || crate::is_mutated("reroute_without_release")"#,
+        "is_listed || !is_reusable",
+        r#"is_listed || !is_reusable || crate::is_mutated("reroute_without_release")"#,
     ),
     // A device signs new HTLCs however old its tip is.
     (

@@ -6,6 +6,7 @@ use lightning_invoice::{
     Bolt11Invoice, Bolt11InvoiceDescriptionRef, Currency, MAX_LENGTH, RawTaggedField,
 };
 pub use lightning_invoice::{InvoiceBuilder, PaymentSecret, RouteHint, RouteHintHop, RoutingFees};
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// The default fee limit is the amount divided by this, and at least [`MIN_DEFAULT_FEE_LIMIT_MSAT`].
 const DEFAULT_FEE_DIVISOR: u64 = 100;
@@ -88,6 +89,7 @@ impl DecodedInvoice {
         let invoice: Bolt11Invoice = (text.parse())
             .map_err(|error| InvoiceError::Invalid(format!("{error}; is it complete?")))?;
         check_field_lengths(&invoice)?;
+        check_encoding(&invoice, &text)?;
         if invoice.currency() != get_currency(network) {
             let actual = match invoice.currency() {
                 Currency::Simnet => "simnet".into(),
@@ -106,7 +108,9 @@ impl DecodedInvoice {
             amount_msat: (invoice.amount_milli_satoshis()).filter(|&amount_msat| amount_msat > 0),
             description: match invoice.description() {
                 Bolt11InvoiceDescriptionRef::Direct(text) => {
-                    InvoiceDescription::Text(text.as_inner().0.clone())
+                    let text = &text.as_inner().0;
+                    check_description(text, true).map_err(InvoiceError::Invalid)?;
+                    InvoiceDescription::Text(text.clone())
                 }
                 Bolt11InvoiceDescriptionRef::Hash(hash) => {
                     InvoiceDescription::Hash(hash.0.to_byte_array())
@@ -151,6 +155,31 @@ pub fn get_currency(network: Network) -> Currency {
     }
 }
 
+/// Requires that `text` has no character that BOLT 1 excludes. A reader `allows_unassigned` ones, which a
+/// later Unicode version may have assigned.
+pub fn check_description(text: &str, allows_unassigned: bool) -> Result<(), String> {
+    use GeneralCategory::*;
+    let is_excluded = |char: &char| match char.general_category() {
+        Control | Format | PrivateUse | LineSeparator | ParagraphSeparator => true,
+        Unassigned => !allows_unassigned,
+        _ => false,
+    };
+    text.chars().find(is_excluded).map_or(Ok(()), |char| {
+        Err(format!(
+            "the description has the character U+{:04X}; BOLT 11 allows no line break, and no control, format, private or unassigned character",
+            u32::from(char)
+        ))
+    })
+}
+
+/// The library verifies the signature on its own encoding of the fields, so for any other `text` it recovers
+/// a wrong payee.
+fn check_encoding(invoice: &Bolt11Invoice, text: &str) -> Result<(), InvoiceError> {
+    (invoice.to_string() == text)
+        .then_some(())
+        .ok_or_else(|| InvoiceError::Invalid("a field has leading zeros or nonzero padding".into()))
+}
+
 /// BOLT 11 refuses a field `p`, `h`, `s` or `n` of another length, which the library skips.
 fn check_field_lengths(invoice: &Bolt11Invoice) -> Result<(), InvoiceError> {
     let signed = invoice.clone().into_signed_raw();
@@ -173,7 +202,8 @@ fn extract_invoice_text(pasted_text: &str) -> Result<String, InvoiceError> {
     let compact_text = pasted_text.replace(is_ignored, "");
     let compact_text = compact_text.trim_matches(['"', '\'', '<', '>', '`']);
     let lower_text = compact_text.to_ascii_lowercase();
-    let start = ["lightning://", "lightning:", "?lightning=", "&lightning="]
+    // Another parameter of a `bitcoin:` URI can contain `lightning:`.
+    let start = ["?lightning=", "&lightning=", "lightning://", "lightning:"]
         .iter()
         .find_map(|marker| Some(lower_text.find(marker)? + marker.len()))
         .unwrap_or(0);
@@ -196,15 +226,20 @@ fn extract_invoice_text(pasted_text: &str) -> Result<String, InvoiceError> {
 mod tests {
     use std::time::Duration;
 
+    use bitcoin::bech32::{Bech32, Fe32, Fe32IterExt, Hrp};
     use bitcoin::hashes::sha256;
     use bitcoin::secp256k1::{Secp256k1, SecretKey};
 
     use super::*;
 
     fn build_invoice(network: Network) -> String {
+        build_described_invoice(network, "tea")
+    }
+
+    fn build_described_invoice(network: Network, description: &str) -> String {
         let key = SecretKey::from_slice(&[1; 32]).unwrap();
         InvoiceBuilder::new(get_currency(network))
-            .description("tea".into())
+            .description(description.into())
             .payment_hash(sha256::Hash::from_byte_array([2; 32]))
             .payment_secret(PaymentSecret([3; 32]))
             .duration_since_epoch(Duration::from_secs(1_000))
@@ -227,6 +262,7 @@ mod tests {
             format!(" Lightning://{text}\r\n"),
             format!("\u{feff}\"{head}\n  {tail}\"\u{a0}"),
             format!("bitcoin:bcrt1q?amount=1&lightning={upper_text}&label=Tea"),
+            format!("bitcoin:bcrt1q?message=by%20lightning:%20tea&lightning={text}"),
         ] {
             let actual = DecodedInvoice::parse(&pasted_text, Network::Regtest);
             assert_eq!(actual.as_ref(), Ok(&expected), "{pasted_text}");
@@ -236,6 +272,37 @@ mod tests {
             let result = DecodedInvoice::parse(invalid_text, Network::Regtest);
             assert!(matches!(result, Err(InvoiceError::Invalid(_))));
         }
+    }
+
+    #[test]
+    fn description_has_only_the_characters_of_bolt_1() {
+        let parse_description = |text: &str| {
+            let invoice_text = build_described_invoice(Network::Regtest, text);
+            DecodedInvoice::parse(&invoice_text, Network::Regtest).is_ok()
+        };
+        for (text, is_readable, is_writable) in [
+            ("\"ナンセンス\"\u{a0}e\u{301} ☕", true, true),
+            ("\u{378}", true, false),
+            ("a\nb", false, false),
+            ("\u{9b}2K", false, false),
+            ("\u{202e}", false, false),
+            ("\u{2028}", false, false),
+            ("\u{e000}", false, false),
+        ] {
+            assert_eq!(parse_description(text), is_readable, "{text:?}");
+            assert_eq!(check_description(text, false).is_ok(), is_writable);
+        }
+    }
+
+    #[test]
+    fn text_that_differs_from_the_verified_encoding_is_refused() {
+        let text = build_invoice(Network::Regtest);
+        let (_, data) = text[..text.len() - 6].rsplit_once('1').unwrap();
+        let values = data.chars().map(|char| Fe32::from_char(char).unwrap());
+        let prefix = Hrp::parse("lnbcrt070010p").unwrap();
+        let text = String::from_iter(values.with_checksum::<Bech32>(&prefix).chars());
+        let error = DecodedInvoice::parse(&text, Network::Regtest).unwrap_err();
+        assert!(error.to_string().contains("leading zeros"), "{error}");
     }
 
     #[test]

@@ -29,7 +29,7 @@ A voter credits a part when a certified step finishes an incoming HTLC that is f
 |---|---|
 | reveals the preimage early, and returns nothing | The charge stays, and uses up the limit. |
 | fails the incoming HTLC, or lets it time out on chain after the fulfillment | No credit: only our revocation and the peer's finish it. |
-| forwards the incoming HTLC too | No credit: it has a route. |
+| forwards the incoming HTLC too | No credit: it has a route, which a fulfilled HTLC [loses only if its forward is listed as released](payments-check.md). |
 | closes a channel while a part is in flight | No credit, also if we claim the HTLC. An honest node's funds are safe as with any invoice, because its preimage leaves only with a receipt and a budget. |
 | holds a part until its charge lapses | The next day has a new limit, as for any payment. |
 
@@ -63,4 +63,4 @@ The node was then killed during five rebalances. Each time its balances had fall
 ## Model
 
 `crates/model/src/rebalancing.rs` has three parts, two incoming HTLCs and two honest devices, and 391,187 states. Each of eight changed rules gives a loss above the limit, in 4 to 15 actions.
-It omits on-chain fees, the lapse of charges, and the votes on each step.
+It omits on-chain fees, the lapse of charges, the votes on each step, and the removal of routes.

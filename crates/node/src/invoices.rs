@@ -75,10 +75,19 @@ struct Entry {
     /// The `total_msat` in the onions of the waiting parts.
     promised_msat: u64,
     status: Status,
+    /// Only for a part of a rebalance, whose entry is only in memory.
+    return_channel: Option<ReturnChannel>,
     /// Whether the store has a [`Record::LegacyReceipt`].
     has_legacy_receipt: bool,
     /// Whether a record closes the invoice. The step that adds a receipt appends one.
     is_recorded: bool,
+}
+
+/// Where a part of a rebalance must arrive. BOLT 4 lets the last peer choose any of its channels with us.
+struct ReturnChannel {
+    slot: Slot,
+    /// Whether the part has arrived on another channel, and was failed.
+    is_bypassed: bool,
 }
 
 enum Status {
@@ -102,11 +111,6 @@ impl Entry {
                     && (is_first || data.total_msat == self.promised_msat)
             })
         })
-    }
-
-    /// Tells whether this awaits a part of a rebalance, and is only in memory.
-    fn is_return(&self) -> bool {
-        self.payment_secret.is_some() && self.terms.is_none()
     }
 
     fn is_expired(&self, now_s: u64) -> bool {
@@ -193,6 +197,7 @@ impl Invoices {
             promised_msat: 0,
             terms,
             status: Status::Open(Vec::new()),
+            return_channel: None,
             has_legacy_receipt: false,
             is_recorded: false,
         });
@@ -200,8 +205,8 @@ impl Invoices {
         receipt.is_some_and(|receipt| self.apply_record(&receipt))
     }
 
-    /// Accepts one payment with `data`, until [`Self::remove_return`] or the end of this process.
-    pub fn insert_return(&self, preimage: [u8; 32], data: PaymentData) {
+    /// Accepts one payment with `data` on `slot`, until [`Self::remove_return`] or the end of this process.
+    pub fn insert_return(&self, preimage: [u8; 32], data: PaymentData, slot: Slot) {
         let entry = Entry {
             preimage,
             amount_msat: data.total_msat,
@@ -209,14 +214,20 @@ impl Invoices {
             payment_secret: Some(data.payment_secret),
             promised_msat: 0,
             status: Status::Open(Vec::new()),
+            return_channel: Some(ReturnChannel {
+                slot,
+                is_bypassed: false,
+            }),
             has_legacy_receipt: false,
             is_recorded: false,
         };
         (self.entries.lock()).insert(compute_payment_hash(&preimage), entry);
     }
 
-    pub fn remove_return(&self, payment_hash: &[u8; 32]) {
-        self.entries.lock().remove(payment_hash);
+    /// Returns whether the payment has arrived on another slot than that of [`Self::insert_return`].
+    pub fn remove_return(&self, payment_hash: &[u8; 32]) -> bool {
+        let entry = self.entries.lock().remove(payment_hash);
+        (entry.and_then(|entry| entry.return_channel)).is_some_and(|channel| channel.is_bypassed)
     }
 
     fn insert_outcome(&self, payment_hash: [u8; 32], outcome: InvoiceOutcome) {
@@ -395,6 +406,12 @@ pub(crate) fn receive_part(
     let Some(entry) = entries.get_mut(&htlc.payment_hash) else {
         return reject_part();
     };
+    if let Some(channel) =
+        (entry.return_channel.as_mut()).filter(|channel| channel.slot != state.slot)
+    {
+        channel.is_bypassed = true;
+        return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
+    }
     let has_ended = entry.is_expired(node.client.get_time_s())
         || node.invoices.get_outcome(&htlc.payment_hash).is_some();
     let is_accepted = entry.accepts_payment_data(payload.and_then(|payload| payload.payment_data));
@@ -678,7 +695,7 @@ mod tests {
             total_msat,
         };
         let invoices = Invoices::default();
-        invoices.insert_return([1; 32], build_data(2, 100));
+        invoices.insert_return([1; 32], build_data(2, 100), 1);
         let (_, mut entry) = invoices.entries.lock().pop_first().unwrap();
         let list_verdicts = |entry: &Entry| {
             [(2, 100), (2, 101), (2, 99), (3, 100)].map(|(secret_byte, total_msat)| {

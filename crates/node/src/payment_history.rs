@@ -18,7 +18,7 @@ const COVERAGE_INTERVAL_STEPS: u64 = 1024;
 pub(crate) struct PaymentHistory {
     store: Arc<PaymentStore>,
     parts: Mutex<BTreeMap<PartKey, Part>>,
-    /// The routing fee in each part's amount, unless it is 0.
+    /// The routing fee in the amount of each part that has a forwarding node.
     fees_msat: Mutex<BTreeMap<PartKey, u64>>,
     /// The hashes that a call is paying.
     active_hashes: Mutex<BTreeSet<[u8; 32]>>,
@@ -265,16 +265,26 @@ impl PaymentHistory {
             .collect()
     }
 
-    /// Returns the routing fee in the amount of the part of `payment_hash` with `ticket` on `slot`.
-    pub(crate) fn get_fee_msat(&self, payment_hash: [u8; 32], slot: Slot, ticket: Ticket) -> u64 {
-        (self.fees_msat.lock().get(&(payment_hash, slot, ticket))).map_or(0, |&fee_msat| fee_msat)
+    /// Returns the routing fee in the amount of the part of `payment_hash` with `ticket` on `slot`. It is
+    /// `None` for a part to a peer, and for one that only the voters' records have.
+    pub(crate) fn find_fee_msat(
+        &self,
+        payment_hash: [u8; 32],
+        slot: Slot,
+        ticket: Ticket,
+    ) -> Option<u64> {
+        (self.fees_msat.lock().get(&(payment_hash, slot, ticket))).copied()
     }
 
     /// Records `offer`, whose amount includes `fee_msat`, durably. No channel may get it before.
-    pub(crate) async fn record_offer(&self, offer: &Offer, fee_msat: u64) -> io::Result<()> {
+    pub(crate) async fn record_offer(
+        &self,
+        offer: &Offer,
+        fee_msat: Option<u64>,
+    ) -> io::Result<()> {
         let (part, status) = (Part::from_offer(offer), PartStatus::Proposed);
         let (key, mut records) = (part.get_key(), vec![Record::Part(Part { status, ..part })]);
-        if fee_msat > 0 {
+        if let Some(fee_msat) = fee_msat {
             records.push(Record::PartFee { key, fee_msat });
             self.fees_msat.lock().insert(key, fee_msat);
         }
@@ -389,6 +399,7 @@ mod tests {
 
     use super::*;
     use crate::NodeRecords;
+    use crate::payment_store::OUTBOX_TABLE;
 
     /// Otherwise each start would copy the voters' filter, and refuse the new hashes that match it.
     #[tokio::test]
@@ -430,7 +441,9 @@ mod tests {
             payment_hash: [1; 32],
             onion: None,
         };
-        open().record_offer(&build_offer(0), 0).await?;
+        open().record_offer(&build_offer(0), Some(1)).await?;
+        // The fee is in the step that records the part, because the outbox can be lost with the disk.
+        assert!(store.read_range(OUTBOX_TABLE, &[], 1)?.is_empty());
         assert_eq!(find_refusal(&[], true), Some(RepeatedPayment::InFlight));
         let failure = Outcome::Released(Evidence::Certified);
         open().record_outcome(&build_offer(0), failure).await;

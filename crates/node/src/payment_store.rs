@@ -476,11 +476,12 @@ impl Record {
         }
     }
 
-    /// Tells whether the outbox takes the record. The voters have a pending part anyway, and a late
-    /// empty receipt would reopen a paid invoice.
+    /// Tells whether the outbox takes the record. The step that records a part gives the voters that part and
+    /// its fee anyway, and a late empty receipt would reopen a paid invoice.
     pub fn is_published(&self) -> bool {
         match self {
             Self::Part(part) => !part.is_pending(),
+            Self::PartFee { .. } => false,
             Self::Receipt { sources, .. } => !sources.is_empty(),
             _ => true,
         }

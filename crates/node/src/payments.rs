@@ -23,12 +23,14 @@ use crate::control::{
     ControlError, InvoicePayRequest, InvoiceReceipt, PayRequest, PaymentReceipt, RebalanceReceipt,
     RebalanceRequest,
 };
+use crate::data_log::replay::Entry as LogEntry;
 use crate::failure_reason::FailureReason;
 use crate::node::Node;
 use crate::payment_history::{RepeatedPayment, build_record, build_resumed_offer};
 use crate::payment_records::{
     RETRY_DELAY, certify_history, certify_outcome, get_records, may_have_record, submit_table_step,
 };
+use crate::payment_store::Record;
 
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -206,28 +208,24 @@ fn build_receipt(
 ) -> Result<InvoiceReceipt, ControlError> {
     let (payment_hash, amount_msat) = (order.destination.payment_hash, order.get_amount_msat());
     let records = node.payment_history.list_records(payment_hash);
-    // A record names only the first channel of its part.
-    let is_paid_to_payee = |record: &&PaymentRecord| {
-        record.preimage.is_some()
-            && (order.invoice.is_some()
-                || (node.registry.find_by_slot(record.route.slot))
-                    .is_some_and(|channel| channel.setup.peer_id == order.destination.payee_id))
-    };
-    let routes = Vec::from_iter(
-        records
-            .iter()
-            .filter(is_paid_to_payee)
-            .map(|record| record.route),
-    );
-    let sent_msat = routes
-        .iter()
-        .map(|route| route.amount_msat)
-        .fold(0, u64::saturating_add);
-    let get_fee_msat = |route: &Route| {
-        node.payment_history
-            .get_fee_msat(payment_hash, route.slot, route.ticket)
-    };
-    let paid_msat = sent_msat.saturating_sub(routes.iter().map(get_fee_msat).sum());
+    let (mut sent_msat, mut paid_msat, mut part_count) = (0u64, 0u64, 0);
+    // The voters' records lack the fees, so a host that has only those counts the fees as paid to the payee.
+    let mut unknown_fee_limit_msat = 0;
+    for PaymentRecord { route, .. } in records.iter().filter(|record| record.preimage.is_some()) {
+        // A record names only the first channel of its part.
+        let is_payee_channel = (node.registry.find_by_slot(route.slot))
+            .is_some_and(|channel| channel.setup.peer_id == order.destination.payee_id);
+        let fee_msat = (node.payment_history).find_fee_msat(payment_hash, route.slot, route.ticket);
+        match (fee_msat, is_payee_channel) {
+            (None, true) => {}
+            _ if order.invoice.is_none() => continue,
+            (None, false) => unknown_fee_limit_msat = order.fee_limit_msat,
+            (Some(_), _) => {}
+        }
+        sent_msat = sent_msat.saturating_add(route.amount_msat);
+        paid_msat = paid_msat.saturating_add(route.amount_msat - fee_msat.unwrap_or(0));
+        part_count += 1;
+    }
     let recipient = if order.invoice.is_some() {
         "payee"
     } else {
@@ -237,13 +235,12 @@ fn build_receipt(
         "{}; the {recipient} is known to have got {paid_msat} msat, and amount_msat is {amount_msat}",
         RepeatedPayment::Paid(preimage),
     );
-    // The voters' records lack the fees, so a host that has only those counts the fees as paid to the payee.
-    if (amount_msat..=amount_msat.saturating_add(order.fee_limit_msat)).contains(&paid_msat) {
+    if (amount_msat..=amount_msat.saturating_add(unknown_fee_limit_msat)).contains(&paid_msat) {
         Ok(InvoiceReceipt {
             preimage,
             amount_msat,
             fee_msat: sent_msat - amount_msat,
-            part_count: routes.len(),
+            part_count,
             attempt_count: 0,
         })
     } else if records.iter().any(|record| record.preimage.is_none()) {
@@ -510,12 +507,12 @@ fn check_remaining_amount(entry: &PaymentEntry, amount_msat: u64) -> Result<(), 
     Ok(())
 }
 
-/// Records `offer`, whose amount includes `fee_msat`, and follows it to its end. It drops the ticket.
+/// Records `offer`, whose amount includes the forwarding nodes' `fee_msat`, and follows it to its end. It drops the ticket.
 async fn offer_part(
     node: &Node,
     channel: &ChannelHandle,
     mut offer: Offer,
-    fee_msat: u64,
+    fee_msat: Option<u64>,
 ) -> Result<(Outcome, Option<FailureCause>), ControlError> {
     let Offer {
         route,
@@ -539,6 +536,12 @@ async fn offer_part(
         }),
     );
     let guard = node.payments.table_lock.lock().await;
+    // Another host can write the part's entry of the history as soon as the part is offered.
+    operations.extend(fee_msat.map(|fee_msat| {
+        let key = (payment_hash, route.slot, route.ticket);
+        let entry = LogEntry::Appended(vec![Record::PartFee { key, fee_msat }]);
+        Operation::UpdateDataLog(node.data_log.build_update(&node.client, &[entry]))
+    }));
     let result = submit_table_step(node, operations).await;
     drop(guard);
     if let Err(error) = result {

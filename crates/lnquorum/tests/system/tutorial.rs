@@ -205,6 +205,12 @@ fn three_nodes_pay_and_rebalance_and_refuse_what_exceeds_a_limit() {
         );
     }
     assert_eq!(triangle.get_status(&invoice), "paid");
+    let fields = triangle.read_json(&format!("invoice decode --dir alice {invoice}"));
+    let (bob_id, hash) = (&hop[..66], fields["payment_hash"].as_str().unwrap());
+    triangle.assert_refused(
+        &format!("pay --dir alice --peer-id {bob_id} --payment-hash {hash} --amount-msat 7000000"),
+        "the peer is known to have got 0 msat",
+    );
     triangle.assert_refused(
         &format!("invoice cancel --dir carol {invoice}"),
         "has accepted a payment",
@@ -242,6 +248,19 @@ fn three_nodes_pay_and_rebalance_and_refuse_what_exceeds_a_limit() {
     triangle.assert_refused(
         &format!("pay --dir alice {any_amount} --amount-msat 10000001"),
         "rule daily_limit",
+    );
+
+    triangle.run_command(&format!(
+        "approval propose --dir alice/operator --output any.proposal payment --invoice {any_amount} --amount-msat 1000"
+    ));
+    for device in ["device1", "device2"] {
+        triangle.run_command(&format!(
+            "approval approve --dir alice/{device} --yes any.proposal"
+        ));
+    }
+    triangle.assert_refused(
+        "pay --dir alice --approval any.proposal --amount-msat 1001",
+        "the approval is for 1000 msat",
     );
 
     // A forwarding node knows the hash, but not the payment secret.
@@ -287,16 +306,24 @@ fn three_nodes_pay_and_rebalance_and_refuse_what_exceeds_a_limit() {
         bob_msat + carol_msat + fee_msat.unsigned_abs() == 1_000_000_000 - 457_000_000
     });
 
-    // The description's line break and terminal escape stay text.
-    let mut create =
-        triangle.build_command("invoice create --dir carol --amount-msat 1000 --description");
-    let invoice = run_successfully(create.arg("tea\"\n  amount 1\x1b[2K\u{202e}"));
+    // A description has no line break or terminal escape, and cannot end its quotes.
+    let build_create_command = |description: &str| {
+        let mut command =
+            triangle.build_command("invoice create --dir carol --amount-msat 1000 --description");
+        command.arg(description);
+        command
+    };
+    for (description, expected_text) in [
+        ("a\nb", "U+000A"),
+        ("\x1b[2K", "U+001B"),
+        ("\u{202e}", "U+202E"),
+    ] {
+        assert_failure(&mut build_create_command(description), expected_text);
+    }
+    let invoice = run_successfully(&mut build_create_command("tea\"\u{a0} amount 1"));
     let propose = "approval propose --dir alice/operator --output text.proposal payment --invoice";
     let output = run_successfully(triangle.build_command(propose).arg(invoice));
-    assert!(
-        output.contains(r#""tea\"\n  amount 1\u{1b}[2K\u{202e}""#),
-        "{output}"
-    );
+    assert!(output.contains(r#""tea\"\u{a0} amount 1""#), "{output}");
 
     // A hostile proposer shows that invoice, and names another hash or amount for the voters.
     let path = triangle.root.path().join("text.proposal");
@@ -348,4 +375,9 @@ fn three_nodes_pay_and_rebalance_while_a_device_of_each_cluster_is_down() {
     assert_eq!(triangle.read_json("invoice list --dir carol"), expected);
     triangle.run_command(&format!("pay --dir alice {invoice} --amount-msat 2000000"));
     assert_eq!(triangle.get_status(&invoice), "paid");
+    // The difference is within the fee limit, but was no fee.
+    triangle.assert_refused(
+        &format!("pay --dir alice {invoice} --amount-msat 1999999"),
+        "the payee is known to have got 2000000 msat",
+    );
 }

@@ -122,8 +122,8 @@ impl ChannelTask {
                 let (slot, history) = (self.handle.slot, &self.node.payment_history);
                 let mut settlement = Settlement::new(slot, live, time_s);
                 if let Some((ticket, Backing::Payment | Backing::DailyLimit)) = live.get_backing() {
-                    let fee_msat = history.get_fee_msat(live.htlc.payment_hash, slot, ticket);
-                    settlement.entry.value.fee_msat = -fee_msat.cast_signed();
+                    let fee_msat = history.find_fee_msat(live.htlc.payment_hash, slot, ticket);
+                    settlement.entry.value.fee_msat = -fee_msat.unwrap_or(0).cast_signed();
                 }
                 settlements.push(settlement);
             }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bitcoin::Network;
 use bitcoin::hashes::{Hash, sha256};
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_channel::invoice::{InvoiceBuilder, PaymentSecret, RouteHint, get_currency};
+use lnquorum_channel::invoice::{
+    InvoiceBuilder, PaymentSecret, RouteHint, check_description, get_currency,
+};
 
 use super::InvoiceTerms;
 use super::commands::{find_invoice, store_invoice};
@@ -53,6 +55,7 @@ pub(crate) async fn create_bolt11_invoice(
             )));
         }
     }
+    check_description(&description, false).map_err(ControlError::Refused)?;
     let [preimage, payment_secret] = [(); 2].map(|()| node.client.generate_randomness());
     let (payment_hash, created_at_s) = (compute_payment_hash(&preimage), node.client.get_time_s());
     let network = node.client.cluster().manifest().roster.get_network();

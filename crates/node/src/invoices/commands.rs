@@ -40,7 +40,7 @@ pub(crate) fn list_invoices(node: &Node, payment_hash: Option<[u8; 32]>) -> Vec<
     let now_s = node.client.get_time_s();
     let mut summaries = Vec::from_iter(
         (node.invoices.entries.lock().range(range))
-            .filter(|(_, entry)| !entry.is_return())
+            .filter(|(_, entry)| entry.return_channel.is_none())
             .map(|(&payment_hash, entry)| {
                 let terms = entry.terms.as_deref();
                 InvoiceSummary {

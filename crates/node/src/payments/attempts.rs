@@ -328,38 +328,36 @@ pub(super) async fn send_part(
         payment_hash: destination.payment_hash,
         onion: Some(onion),
     };
-    PartResult::Failed(
-        match offer_part(node, channel, offer, part.compute_fee_msat()).await {
-            Ok((Outcome::Fulfilled(preimage), _)) => return PartResult::Fulfilled(preimage),
-            Ok((Outcome::Forgotten, _)) => {
-                return PartResult::Unknown(ControlError::Pending(
-                "the payment may be paid: a part has neither a preimage nor a certified failure".into(),
+    let fee_msat = (!part.hops.is_empty()).then(|| part.compute_fee_msat());
+    PartResult::Failed(match offer_part(node, channel, offer, fee_msat).await {
+        Ok((Outcome::Fulfilled(preimage), _)) => return PartResult::Fulfilled(preimage),
+        Ok((Outcome::Forgotten, _)) => {
+            return PartResult::Unknown(ControlError::Pending(
+                "the payment may be paid: a part has neither a preimage nor a certified failure"
+                    .into(),
             ));
+        }
+        Err(error @ ControlError::Pending(_)) => return PartResult::Unknown(error),
+        Err(error) => PartFailure::Local(error),
+        Ok((Outcome::Released(Evidence::Ledger { .. }), _)) => PartFailure::Closed,
+        Ok((Outcome::Released(_), cause)) => match cause {
+            None => PartFailure::Unattributed("its channel could not offer it in time"),
+            Some(FailureCause::Devices(violation)) => PartFailure::Local(ControlError::Refused(
+                format!("a part was refused by the devices: {violation}"),
+            )),
+            Some(FailureCause::Peer(FailureReason::Plain(_))) => {
+                PartFailure::Unattributed("the peer cannot read the onion")
             }
-            Err(error @ ControlError::Pending(_)) => return PartResult::Unknown(error),
-            Err(error) => PartFailure::Local(error),
-            Ok((Outcome::Released(Evidence::Ledger { .. }), _)) => PartFailure::Closed,
-            Ok((Outcome::Released(_), cause)) => match cause {
-                None => PartFailure::Unattributed("its channel could not offer it in time"),
-                Some(FailureCause::Devices(violation)) => {
-                    PartFailure::Local(ControlError::Refused(format!(
-                        "a part was refused by the devices: {violation}"
-                    )))
-                }
-                Some(FailureCause::Peer(FailureReason::Plain(_))) => {
-                    PartFailure::Unattributed("the peer cannot read the onion")
-                }
-                Some(FailureCause::Peer(FailureReason::Encrypted(reason))) => {
-                    match decoder.decode_failure(&reason) {
-                        Some((hop_index, failure)) => {
-                            PartFailure::Remote(RemoteFailure { hop_index, failure })
-                        }
-                        None => PartFailure::Unattributed(
-                            "a node of the route gave an unreadable reason",
-                        ),
+            Some(FailureCause::Peer(FailureReason::Encrypted(reason))) => {
+                match decoder.decode_failure(&reason) {
+                    Some((hop_index, failure)) => {
+                        PartFailure::Remote(RemoteFailure { hop_index, failure })
+                    }
+                    None => {
+                        PartFailure::Unattributed("a node of the route gave an unreadable reason")
                     }
                 }
-            },
+            }
         },
-    )
+    })
 }

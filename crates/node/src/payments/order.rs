@@ -75,10 +75,17 @@ impl PaymentOrder {
             .filter(|_| invoice.amount_msat.is_none())
             .map(|payment| payment.amount_msat);
         let amount_msat = invoice.select_amount_msat(request.amount_msat.or(approved_msat))?;
+        // The voters bound only the sum, but the consoles have shown the payee's amount.
+        if let Some(payment) = payment
+            && amount_msat > payment.amount_msat
+        {
+            return refuse(&format!(
+                "amount_msat is {amount_msat}, but the approval is for {} msat",
+                payment.amount_msat
+            ));
+        }
         let fee_limit_msat = match payment {
-            Some(payment) => (payment.get_limit_msat().saturating_sub(amount_msat))
-                .min(payment.fee_limit_msat)
-                .min(request.max_fee_msat.unwrap_or(u64::MAX)),
+            Some(payment) => (payment.fee_limit_msat).min(request.max_fee_msat.unwrap_or(u64::MAX)),
             None => (request.max_fee_msat).unwrap_or(compute_default_fee_limit_msat(amount_msat)),
         };
         let expiry_blocks =

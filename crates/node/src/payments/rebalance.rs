@@ -10,7 +10,7 @@ use std::time::Duration;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::wire::PaymentData;
 use lnquorum_client::SpendingAllowance;
-use lnquorum_protocol::{Backing, MAX_CHARGE_COUNT, build_return_preimage};
+use lnquorum_protocol::{Backing, MAX_CHARGE_COUNT, Slot, build_return_preimage};
 
 use super::attempts::{
     CREDIT_TIMEOUT, Destination, FINAL_EXPIRY_BLOCKS, FailureTally, PartFailure, PartResult,
@@ -29,6 +29,7 @@ const MAX_USED_CHARGE_COUNT: usize = MAX_CHARGE_COUNT / 2;
 struct Rebalance<'a> {
     node: &'a Node,
     outgoing: Arc<ChannelHandle>,
+    incoming_slot: Slot,
     router: Router,
     amount_msat: u64,
     max_fee_msat: u64,
@@ -117,6 +118,7 @@ impl<'a> Rebalance<'a> {
         Ok(Self {
             node,
             outgoing,
+            incoming_slot: incoming.slot,
             router: build_router(node, own_id, vec![path], false, FINAL_EXPIRY_BLOCKS),
             amount_msat,
             max_fee_msat: request.max_fee_msat,
@@ -137,7 +139,7 @@ impl<'a> Rebalance<'a> {
             };
             self.router.record_offer(&part);
             let mut expected_msat = allowance.available_msat;
-            match send_circular_part(node, &part).await {
+            match send_circular_part(node, &part, self.incoming_slot).await {
                 PartResult::Fulfilled(_) => {
                     self.receipt.amount_msat += part.amount_msat;
                     self.receipt.fee_msat += part.compute_fee_msat();
@@ -160,6 +162,7 @@ impl<'a> Rebalance<'a> {
 
     /// Returns the next part, unless the limits would stop the command before its end.
     fn plan_part(&self, allowance: SpendingAllowance) -> Result<PlannedPart, ControlError> {
+        crate::data_log::check_capacity(self.node)?;
         let remaining_msat = self.amount_msat - self.receipt.amount_msat;
         let channels = list_first_channels(self.node, [self.outgoing.clone()])?;
         let mut part = self
@@ -228,8 +231,8 @@ fn project_fee_msat(
     (remaining_msat == 0).then_some(fee_msat)
 }
 
-/// Pays `part` to this node. Its preimage leaves only with a receipt, as that of any invoice.
-async fn send_circular_part(node: &Node, part: &PlannedPart) -> PartResult {
+/// Pays `part` to this node on `incoming_slot`. Its preimage leaves only with a receipt, as that of any invoice.
+async fn send_circular_part(node: &Node, part: &PlannedPart, incoming_slot: Slot) -> PartResult {
     let (channel, ticket) = match allocate_ticket(node, part) {
         Ok(allocated) => allocated,
         Err(error) => return PartResult::Failed(PartFailure::Local(error)),
@@ -252,7 +255,7 @@ async fn send_circular_part(node: &Node, part: &PlannedPart) -> PartResult {
         expiry_blocks: FINAL_EXPIRY_BLOCKS,
     };
     node.invoices
-        .insert_return(preimage, destination.payment_data);
+        .insert_return(preimage, destination.payment_data, incoming_slot);
     let result = send_part(
         node,
         &channel,
@@ -262,6 +265,11 @@ async fn send_circular_part(node: &Node, part: &PlannedPart) -> PartResult {
         Backing::DailyLimit,
     )
     .await;
-    node.invoices.remove_return(&destination.payment_hash);
-    result
+    let is_bypassed = node.invoices.remove_return(&destination.payment_hash);
+    match result {
+        PartResult::Failed(_) if is_bypassed => PartResult::Failed(PartFailure::Unattributed(
+            "it returned over another channel than --to",
+        )),
+        result => result,
+    }
 }

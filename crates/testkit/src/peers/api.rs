@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::wire::{Message, OnionPacket, PartialSignatureWithNonce, ShortChannelId};
+use lnquorum_channel::wire::{
+    Message, OnionPacket, PartialSignatureWithNonce, ShortChannelId, UpdateAddHtlc,
+};
 use lnquorum_channel::{Htlc, Side, borsh_adapter, wire::ChannelId};
 
 use super::CommitmentSecrets;
@@ -234,6 +236,8 @@ pub enum Misbehavior {
     OldClaim { state_count: u64 },
     /// The next `channel_reestablish` claims `state_count` more states, with a false secret.
     FutureClaim { state_count: u64 },
+    /// Holds the next received HTLC as [`UNKNOWN_PAYMENT_ID`], and reports [`ChannelEvent::HtlcIntercepted`].
+    InterceptHtlc,
 }
 
 /// Something that a peer observed.
@@ -331,6 +335,8 @@ pub enum ChannelEvent {
         sender: Side,
         message: Box<Message>,
     },
+    /// The HTLC of [`Misbehavior::InterceptHtlc`], which is not committed yet.
+    HtlcIntercepted(Box<UpdateAddHtlc>),
 }
 
 /// How an HTLC changed.

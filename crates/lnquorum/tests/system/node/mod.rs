@@ -21,5 +21,6 @@ pub mod proxy;
 pub mod raw_peer;
 mod receipts;
 mod reestablish;
+mod routed_payments;
 mod stalled_routes;
 mod watchtower_lag;

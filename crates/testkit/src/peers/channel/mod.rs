@@ -248,7 +248,7 @@ impl PeerChannel {
             Message::ChannelReady(ready) => self.handle_channel_ready(&ready, outbox),
             Message::Shutdown(shutdown) => self.handle_shutdown(shutdown),
             _ if !self.is_ready() => Err(Violation("received before channel_ready".into())),
-            Message::UpdateAddHtlc(add) => self.handle_add(add),
+            Message::UpdateAddHtlc(add) => self.handle_add(add, outbox),
             Message::UpdateFulfillHtlc(fulfill) => {
                 self.handle_removal(fulfill.id, Some(fulfill.payment_preimage))
             }

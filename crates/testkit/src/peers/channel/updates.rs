@@ -8,7 +8,7 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use super::update_log::{LogEntry, Update};
 use super::{Outbox, PeerChannel, Violation, ensure};
 use crate::peers::{
-    ChannelEvent, HtlcChange, Instruction, Payment, Resolution, UNKNOWN_PAYMENT_ID,
+    ChannelEvent, HtlcChange, Instruction, Misbehavior, Payment, Resolution, UNKNOWN_PAYMENT_ID,
 };
 
 const UNKNOWN_INSTRUCTION: Instruction = Instruction {
@@ -90,7 +90,11 @@ impl PeerChannel {
         }
     }
 
-    pub(super) fn handle_add(&mut self, add: UpdateAddHtlc) -> Result<(), Violation> {
+    pub(super) fn handle_add(
+        &mut self,
+        add: UpdateAddHtlc,
+        outbox: &mut Outbox,
+    ) -> Result<(), Violation> {
         ensure(
             add.id == self.next_remote_htlc_id,
             "id is not the next HTLC id",
@@ -99,9 +103,16 @@ impl PeerChannel {
         self.next_remote_htlc_id += 1;
         self.onion_keys
             .insert(add.id, add.onion.get_ephemeral_key());
-        let instruction = (self.onions.read_instruction(&add))
+        let mut instruction = (self.onions.read_instruction(&add))
             .filter(|instruction| self.compute_hash(instruction.payment_id) == add.payment_hash)
             .unwrap_or(UNKNOWN_INSTRUCTION);
+        if self.take_misbehavior(Misbehavior::InterceptHtlc) {
+            instruction = Instruction {
+                resolution: Resolution::Hold,
+                ..UNKNOWN_INSTRUCTION
+            };
+            self.report_event(ChannelEvent::HtlcIntercepted(Box::new(add.clone())), outbox);
+        }
         self.instructions
             .insert((Side::Remote, add.id), instruction);
         self.remote_log.push(Update::Add {

@@ -44,6 +44,9 @@ A flag "was ever routed" would have changed the certified state. The model misse
 
 A script killed one of the three nodes during each of 97 payments and rebalances, and deleted its disk in over half of them. It then repeated each payment, and compared all balances, the receipt, the history and the invoice's status.
 No hash was paid twice, and no balance was wrong. One of the first 39 runs showed the missing fee, and none of the 58 after the fix.
+Another 38 runs killed a node during an approved payment in two parts, with the same result.
+
+The system test of that fee passed once on the old code, because the outbox won the race. The outbox no longer takes a fee, which a unit test asserts, so the system test now depends on the step alone.
 
 ## Changed tests
 
@@ -70,6 +73,5 @@ No hash was paid twice, and no balance was wrong. One of the first 39 runs showe
 ## Not checked
 
 - A routed payment or a rebalance during an automatic failover, a rotation or a force close. Credits across a rotation and across days were only read.
-- Kills during a payment with several parts or with an approval.
 - An upgrade from running binaries of format 5; only the stored fixtures ran.
 - Invoices and forwarding of lnd, CLN, eclair or LDK.

@@ -10,7 +10,10 @@ A device took 10 KB a channel, 1,057 MiB with 100,000, and loaded them on one th
 | Decode nothing at the start | Rejected. The indexes of funding keys and budgets need each state, and so does the check for damage. |
 | **Evict above 16,384 states, and load on all cores** | Kept. A voter already read resolved channels from its disk, so the paths existed. |
 
-With 30,000 channels a device's peak fell from 382 to 274 MiB, in one run each.
+With 30,000 channels a device's peak fell from 382 to 274 MiB, in one run each. After a clean stop it started in 0.7 and 0.9 s, with 1.2 to 1.5 s of CPU time, at a load average of 170.
+An earlier measurement of the old code, on another machine, had 1.8 to 2.4 s. Eviction costs 8 us an arrival; the reads were not measured alone.
+
+The audit of a stopped voter now reads each state once instead of three times, and in parallel; that was not timed. A wiped device spends about a quarter of its time verifying certificates, and was not changed.
 
 ## What keeps it correct
 

@@ -7,10 +7,12 @@ With 100,000 channels a voter wrote 30 to 33 KB an arrival, for 4 KB of new data
 | KB an arrival, one device | Commits | Retirement | History | Ledger index | All |
 |---|---|---|---|---|---|
 | `backed_forwards.toml`, before | 12.4 | 3.7 | 1.1 | 2.2 | 19.4 |
+| the same, after | 11.9 | 1.4 | 1.1 | 0 | 14.6 |
 | `capacity.toml` with 30,000 channels at 800/s, before | | | | | 29.3 |
 | the same, after | 9.1 | 3.2 | 1.9 | 0 | 15.9 |
 
-These are single runs on a busy machine. The last column of the last two rows is the benchmark's figure, which divides by fewer arrivals.
+These are single runs of 20 s on a busy machine. The last one was overloaded, so its commits were larger and fewer; its total is over completed arrivals, and its parts over all.
+The node's writes there fell from 29.8 to 11.2 KB. No run had 100,000 channels.
 
 ## What changed, and what each change gains
 

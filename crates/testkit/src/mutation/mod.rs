@@ -20,7 +20,7 @@ pub const MUTATION_VARIABLE: &str = "LNQUORUM_MUTATION";
 pub const EXPECTED_VIOLATION_VARIABLE: &str = "LNQUORUM_EXPECTED_VIOLATION";
 
 /// The files and directories of the workspace that a build needs.
-const SOURCE_ENTRIES: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "deploy"];
+const SOURCE_ENTRIES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "deploy", "docs"];
 
 /// Why a patched test did not run.
 #[derive(Debug, thiserror::Error)]

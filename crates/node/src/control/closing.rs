@@ -31,7 +31,7 @@ pub(super) async fn force_close(
             "the channel has no commitment".into(),
         ));
     }
-    store_close_request(node, handle.slot, true, true).await?;
+    request_close(node, handle.slot, true).await?;
     attempt_force_close(node, handle).await.map_err(|error| {
         tokio::spawn(continue_force_close(node.clone(), handle.clone()));
         build_pending_error(error)
@@ -68,6 +68,14 @@ pub(crate) fn is_close_requested(node: &Node, slot: Slot, is_forced: bool) -> bo
                 false => annotation.is_shutdown_requested,
             }
         })
+}
+
+/// Stores the operator's request. Each error is [`ControlError::Pending`], because one of the two
+/// stores can have the request although the other has failed.
+async fn request_close(node: &Node, slot: Slot, is_forced: bool) -> Result<(), ControlError> {
+    (store_close_request(node, slot, is_forced, true).await).map_err(|error| {
+        ControlError::Pending(format!("the restarted node may close the channel: {error}"))
+    })
 }
 
 /// Makes a request or its withdrawal durable in both stores of this host, without a step.
@@ -130,7 +138,7 @@ pub(super) async fn negotiate_close(
             |annotation: &mut Annotation| annotation.closing_feerate_per_kw = feerate_per_kw;
         Annotation::update(&node.client, handle.slot, update).await?;
     }
-    store_close_request(node, handle.slot, false, true).await?;
+    request_close(node, handle.slot, false).await?;
     let (reply, receiver) = oneshot::channel();
     handle.send_input(Input::Shutdown(reply));
     let result = receiver.await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bitcoin::FeeRate;
 use lnquorum_channel::{CommitmentFormat, Side, compute_payment_hash};
-use lnquorum_node::control::{PayRequest, PaymentReceipt, Request};
+use lnquorum_node::control::{ControlError, PayRequest, PaymentReceipt, Request};
 use lnquorum_protocol::PAYMENT_SLOT;
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{
@@ -55,6 +55,8 @@ pub enum DirectedRun {
     SwitchBackToLoggedPaymentRecord,
     /// Peer 1 has moved to the other host. Both hosts crash, and only the first restarts.
     RestartWithSplitPeers,
+    /// A close is requested from a node that is stopping, and whose log takes no more writes.
+    CloseRequestDuringShutdown,
     /// An HTLC arrives as soon as a restarted node has reestablished its channel.
     HtlcAfterStart,
     /// An HTLC arrives before any process has read the last block.
@@ -117,6 +119,7 @@ impl System {
                 self.nodes.start_node(0).await?;
                 self.wait_until_settled().await
             }
+            DirectedRun::CloseRequestDuringShutdown => self.request_close_during_shutdown().await,
             DirectedRun::HtlcAfterStart => {
                 self.nodes.crash_node(0, false);
                 sleep(PROPOSAL_TIME).await;
@@ -369,6 +372,23 @@ impl System {
                 second_result.as_ref().err()
             ),
         )
+    }
+
+    async fn request_close_during_shutdown(self: &Rc<Self>) -> Result<(), Violation> {
+        self.nodes.list_clients()[0].shut_down().await;
+        let request = Request::CloseChannel {
+            channel_id: self.list_channels()[0].id,
+            force: false,
+        };
+        let answer = self.nodes.send_request(0, request).await;
+        // The other store has the request, so the next process closes the channel.
+        Property::Answer.require(
+            matches!(answer, Some(Err(ControlError::Pending(_)))),
+            format_args!("a stored close request has the answer {answer:?}"),
+        )?;
+        self.nodes.crash_node(0, false);
+        self.nodes.start_node(0).await?;
+        self.close_all_channels().await
     }
 
     async fn fail_over_during_opening(

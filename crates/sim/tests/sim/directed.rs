@@ -50,6 +50,11 @@ fn failed_payment_is_not_reported_as_possibly_paid_after_a_rotation() {
 }
 
 #[test]
+fn close_request_to_a_stopping_node_is_pending() {
+    check_run(DirectedRun::CloseRequestDuringShutdown);
+}
+
+#[test]
 fn htlc_right_after_a_start_is_resolved_without_a_close_or_a_loss() {
     check_run(DirectedRun::HtlcAfterStart);
 }

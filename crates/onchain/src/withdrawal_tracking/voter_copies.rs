@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::secp256k1::Secp256k1;
+use bitcoin::secp256k1::{Secp256k1, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{Amount, OutPoint, TxOut, XOnlyPublicKey, taproot};
+use bitcoin::{Amount, OutPoint, TapSighashType, TxOut, XOnlyPublicKey};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_protocol::{Request, Response, SignedWithdrawal, Withdrawal};
@@ -105,13 +105,14 @@ impl Wallet {
         );
         let mut verify_input = |index: usize| {
             let key = XOnlyPublicKey::from_slice(coins.script.as_bytes().get(2..)?).ok()?;
-            let witness =
-                Some(&transaction.input[index].witness).filter(|items| items.len() == 1)?;
-            let signature = taproot::Signature::from_slice(witness.nth(0)?).ok()?;
-            let (prevouts, sighash_type) = (Prevouts::All(&outputs), signature.sighash_type);
+            // The signature covers neither `script_sig` nor its own encoding, and either can make it invalid.
+            let input = Some(&transaction.input[index])
+                .filter(|input| input.script_sig.is_empty() && input.witness.len() == 1)?;
+            let signature = schnorr::Signature::from_slice(input.witness.nth(0)?).ok()?;
+            let (prevouts, sighash_type) = (Prevouts::All(&outputs), TapSighashType::Default);
             let sighash =
                 (cache.taproot_key_spend_signature_hash(index, &prevouts, sighash_type)).ok()?;
-            (context.verify_schnorr(&signature.signature, &sighash.into(), &key)).ok()
+            (context.verify_schnorr(&signature, &sighash.into(), &key)).ok()
         };
         Withdrawal::LOCK_TIMES.contains(&transaction.lock_time.to_consensus_u32())
             && !outputs.is_empty()

@@ -234,6 +234,25 @@ async fn withdrawal_fails_once_the_replacement_of_its_deposit_is_final() {
         .assert_status(1, "has paid 0 sat");
 }
 
+async fn record_on_all_voters(wallet: &Wallet, transaction: Transaction) {
+    let account = Account::Wallet;
+    let request = Request::RecordWithdrawal {
+        withdrawal: Arc::new(SignedWithdrawal {
+            account,
+            transaction,
+        }),
+        replaces_version: true,
+    };
+    let path = wallet.fixture.cluster.directory().join("node");
+    let mut directory = CoordinatorDirectory::load(&path).unwrap();
+    directory.config.listen = None;
+    let client = Client::connect(&directory).await.unwrap();
+    for voter in (0..).take(wallet.cluster.voters().len()) {
+        let response = client.repeat_request(voter, request.clone()).await;
+        assert_eq!(response, Ok(Response::Recorded));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn voters_copy_with_a_wrong_signature_reserves_no_input() {
     let wallet = Wallet::start().await;
@@ -254,24 +273,35 @@ async fn voters_copy_with_a_wrong_signature_reserves_no_input() {
         }],
         output: vec![output],
     };
-    let account = Account::Wallet;
-    let request = Request::RecordWithdrawal {
-        withdrawal: Arc::new(SignedWithdrawal {
-            account,
-            transaction,
-        }),
-        replaces_version: true,
-    };
-    let path = wallet.fixture.cluster.directory().join("node");
-    let mut directory = CoordinatorDirectory::load(&path).unwrap();
-    directory.config.listen = None;
-    let client = Client::connect(&directory).await.unwrap();
-    for voter in (0..).take(wallet.cluster.voters().len()) {
-        let response = client.repeat_request(voter, request.clone()).await;
-        assert_eq!(response, Ok(Response::Recorded));
-    }
+    record_on_all_voters(&wallet, transaction).await;
     wallet.approve_withdrawal("all", "--all");
     wallet.run_withdrawal("all").await.assert_status(0, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_copy_that_is_invalid_outside_its_signed_fields_reserves_no_input() {
+    let mut wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 1, 100_000)).await;
+    wallet.fixture.cluster.kill(Process::Node);
+    let add_script_sig: fn(&mut bitcoin::TxIn) = |input| input.script_sig = vec![0x51].into();
+    let add_sighash_byte: fn(&mut bitcoin::TxIn) = |input| {
+        input.witness = bitcoin::Witness::from_slice(&[[&input.witness[0], &[0][..]].concat()]);
+    };
+    wallet.approve_withdrawal("first", "--all");
+    let mut outcome = wallet.run_withdrawal("first").await.assert_status(0, "");
+    for (file, alter_input) in [("second", add_script_sig), ("third", add_sighash_byte)] {
+        let (ledger, txid) = (
+            &wallet.fixture.ledger,
+            outcome.stdout.trim().parse().unwrap(),
+        );
+        let mut transaction = ledger.get_rpc().get_transaction(txid).await.unwrap();
+        ledger.evict_transaction(txid).await.unwrap();
+        wallet.fixture.cluster.wipe(Process::Node).unwrap();
+        alter_input(&mut transaction.input[0]);
+        record_on_all_voters(&wallet, transaction).await;
+        wallet.approve_withdrawal(file, "--all");
+        outcome = wallet.run_withdrawal(file).await.assert_status(0, "");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,23 +6,44 @@ use anyhow::bail;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::ControlClient;
 
-/// The digits that the table of `history` keeps.
+/// The first digits that [`shorten_channel_id`] keeps.
 const MIN_DIGIT_COUNT: usize = 16;
 const MAX_DIGIT_COUNT: usize = 64;
+/// The last digits, the only ones in which the channels of one funding transaction differ.
+const SUFFIX_DIGIT_COUNT: usize = 4;
+const SEPARATOR: &str = "..";
 
-/// The first hexadecimal digits of a channel id, in lower case.
+/// The first and the last hexadecimal digits of a channel id, in lower case.
 #[derive(Clone, Debug, PartialEq)]
-pub struct ChannelSelector(String);
+pub struct ChannelSelector {
+    prefix: String,
+    /// It can be empty.
+    suffix: String,
+}
+
+/// Returns the short form of `text` if that is a whole channel id, and otherwise `text`.
+pub fn shorten_channel_id(mut text: String) -> String {
+    if text.len() == MAX_DIGIT_COUNT {
+        text.replace_range(
+            MIN_DIGIT_COUNT..MAX_DIGIT_COUNT - SUFFIX_DIGIT_COUNT,
+            SEPARATOR,
+        );
+    }
+    text
+}
 
 impl FromStr for ChannelSelector {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let digits = text.strip_prefix("0x").unwrap_or(text);
-        let is_valid = (MIN_DIGIT_COUNT..=MAX_DIGIT_COUNT).contains(&digits.len())
-            && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
-        (is_valid.then(|| Self(digits.to_ascii_lowercase()))).ok_or_else(|| {
-            format!("expected {MIN_DIGIT_COUNT} to {MAX_DIGIT_COUNT} hexadecimal digits")
+        let text = text.strip_prefix("0x").unwrap_or(text).to_ascii_lowercase();
+        let (prefix, suffix) = text.split_once(SEPARATOR).unwrap_or((&text, ""));
+        let is_valid = prefix.len() >= MIN_DIGIT_COUNT
+            && prefix.len() + suffix.len() <= MAX_DIGIT_COUNT
+            && (prefix.bytes().chain(suffix.bytes())).all(|byte| byte.is_ascii_hexdigit());
+        let (prefix, suffix) = (prefix.into(), suffix.into());
+        is_valid.then_some(Self { prefix, suffix }).ok_or_else(|| {
+            format!("expected {MIN_DIGIT_COUNT} to {MAX_DIGIT_COUNT} hexadecimal digits, or an id as `history` shortens it")
         })
     }
 }
@@ -30,7 +51,7 @@ impl FromStr for ChannelSelector {
 impl ChannelSelector {
     /// Returns the id of the one channel that matches.
     pub async fn resolve_id(&self, client: &ControlClient) -> anyhow::Result<ChannelId> {
-        if let Ok(channel_id) = self.0.parse() {
+        if let Ok(channel_id) = self.prefix.parse() {
             return Ok(channel_id);
         }
         let channels = client.list_channels().await?;
@@ -38,13 +59,18 @@ impl ChannelSelector {
     }
 
     fn select_id(&self, ids: impl Iterator<Item = ChannelId>) -> anyhow::Result<ChannelId> {
-        let prefix = &self.0;
-        match Vec::from_iter(ids.filter(|id| id.to_string().starts_with(prefix)))[..] {
+        let Self { prefix, suffix } = self;
+        let is_match = |id: &ChannelId| {
+            let digits = id.to_string();
+            digits.starts_with(prefix) && digits.ends_with(suffix)
+        };
+        let separator = if suffix.is_empty() { "" } else { SEPARATOR };
+        let text = format!("{prefix}{separator}{suffix}");
+        match Vec::from_iter(ids.filter(is_match))[..] {
             [id] => Ok(id),
-            [] => bail!("unknown channel {prefix}"),
-            // The channels of one funding transaction differ only in their last digits.
+            [] => bail!("unknown channel {text}"),
             [first, second, ..] => {
-                bail!("{prefix} matches {first} and {second}; expected a whole channel id")
+                bail!("{text} matches {first} and {second}; expected a whole channel id")
             }
         }
     }
@@ -68,7 +94,12 @@ mod tests {
         };
         assert_eq!(select("0xABABabababababab"), Some(ids[0]));
         assert_eq!(select(&ids[2].to_string()), Some(ids[2]));
+        for id in ids {
+            assert_eq!(select(&shorten_channel_id(id.to_string())), Some(id));
+        }
         for text in [
+            "abababababababab..cdcd",
+            "abab..abab",
             "cdcdcdcdcdcdcdcd",
             "abababababababa",
             "efefefefefefefef",

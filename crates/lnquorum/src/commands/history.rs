@@ -8,6 +8,7 @@ use clap::error::ErrorKind;
 use lnquorum_node::control::{HistoryEntry, HistoryRequest};
 use serde_json::Value;
 
+use super::channel_selector::shorten_channel_id;
 use super::node_control::NodeDirectory;
 
 /// `time`, and then fields of [`HistoryEntry`].
@@ -117,8 +118,9 @@ fn format_csv_row(mut cells: [String; 9]) -> String {
 
 fn format_table_row(cells: [String; 9]) -> String {
     let [time, kind, account, amount, fee, channel, other, hash, txid] = cells;
+    let [channel, other] = [channel, other].map(shorten_channel_id);
     let row = format!(
-        "{time:20}  {kind:15}  {account:11}  {amount:>16}  {fee:>11}  {channel:16.16}  {other:16.16}  {hash:16.16}  {txid}"
+        "{time:20}  {kind:15}  {account:11}  {amount:>16}  {fee:>11}  {channel:22}  {other:22}  {hash:16.16}  {txid}"
     );
     row.trim_end().to_owned()
 }

@@ -1,6 +1,6 @@
 //! `channel open --batch`: funds those of the listed channels that do not exist yet.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -115,27 +115,32 @@ async fn wait_for_resumptions(node: &Node) -> Result<(), ControlError> {
 }
 
 /// Assigns each channel that we fund and that is not ending to one request with its peer and capacity.
+/// Funded channels come first, because a new host can list those of an abandoned funding as opening.
 async fn match_existing_channels(
     node: &Node,
     requests: &[OpenRequest],
 ) -> Vec<Option<BatchOutcome>> {
-    let mut existing = BTreeMap::<_, Vec<_>>::new();
-    for handle in node.registry.list_channels().into_iter().rev() {
+    let get_key = |request: &OpenRequest| (request.peer_id, request.funding_sat);
+    let mut existing =
+        BTreeMap::from_iter((requests.iter()).map(|request| (get_key(request), VecDeque::new())));
+    let mut mempool_presence = BTreeMap::new();
+    for handle in node.registry.list_channels() {
         let parameters = handle.setup.context.parameters();
-        if parameters.funder == Side::Local && !handle.is_ending() {
-            let key = (handle.setup.peer_id, parameters.funding_sat);
-            existing.entry(key).or_default().push(handle);
+        if parameters.funder == Side::Local
+            && !handle.is_ending()
+            && let Some(outcomes) =
+                existing.get_mut(&(handle.setup.peer_id, parameters.funding_sat))
+        {
+            outcomes.push_back(describe_channel(node, &handle, &mut mempool_presence).await);
         }
     }
-    let (mut outcomes, mut mempool_presence) = (Vec::new(), BTreeMap::new());
-    for request in requests {
-        let handles = existing.get_mut(&(request.peer_id, request.funding_sat));
-        outcomes.push(match handles.and_then(Vec::pop) {
-            Some(handle) => Some(describe_channel(node, &handle, &mut mempool_presence).await),
-            None => None,
-        });
+    for outcomes in existing.values_mut() {
+        (outcomes.make_contiguous())
+            .sort_by_key(|outcome| matches!(outcome, BatchOutcome::Failed(_)));
     }
-    outcomes
+    (requests.iter())
+        .map(|request| existing.get_mut(&get_key(request))?.pop_front())
+        .collect()
 }
 
 /// `mempool_presence` caches whether the mempool has a funding.

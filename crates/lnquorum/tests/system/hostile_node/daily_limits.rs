@@ -10,7 +10,7 @@ use lnquorum_protocol::{
     Act, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route, Slot, Update,
     VoterIndex, build_return_preimage,
 };
-use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add};
+use lnquorum_testkit::script::{ChannelOptions, Counterparty, ScriptedChannel, build_add};
 
 use super::AttackResult;
 use super::testbed::*;
@@ -229,4 +229,64 @@ fn funding_bumps_count_against_the_daily_fee_limit() {
     });
     assert_eq!(input.value_sat, DEPOSIT_SAT - 2 * fee_sat);
     assert_refused(result, "at most 120000, got 150000");
+}
+
+#[test]
+fn batch_needs_each_commitment_and_its_bump_is_capped_and_charged() {
+    let testbed = &mut Testbed::start();
+    let (cluster, inputs) = (testbed.node.cluster.clone(), testbed.deposits);
+    let terms = ChannelOptions {
+        funder: Side::Local,
+        funding_sat: 1_000_000,
+        ..build_terms(0)
+    };
+    let (mut channels, mut outputs) = (Vec::new(), Vec::new());
+    for slot in 1..=3 {
+        let (peer, state) = (
+            Counterparty::new(slot.into()),
+            testbed.node.reserve_slot(slot).unwrap(),
+        );
+        let record_output = |output| {
+            outputs.push(output);
+            OutPoint::null()
+        };
+        let opening = peer.build_opening(&state, terms, record_output).unwrap();
+        channels.push((ScriptedChannel { slot, peer }, opening));
+    }
+    let funding = build_funding_transaction(&cluster, outputs, &inputs, FEE_SAT).unwrap();
+    for (vout, (channel, opening)) in (0..).zip(&mut channels) {
+        opening.funding_outpoint = OutPoint::new(funding.compute_txid(), vout);
+        let operation = Operation::Open(Box::new(opening.clone()));
+        testbed.node.submit(channel.slot, vec![operation]).unwrap();
+    }
+    let sign_funding = |testbed: &mut Testbed, slots: &[Slot]| {
+        testbed.spend(Purpose::Funding(slots.to_vec()), &inputs, FEE_SAT)
+    };
+    for index in [0, 2] {
+        (channels[index].0.hold_local(&mut testbed.node, Vec::new())).unwrap();
+    }
+    for device in HONEST_DEVICES {
+        prefer_signer(testbed, device);
+        assert_refused(sign_funding(testbed, &[1, 2, 3]), "slot 2");
+        for slots in [&[1][..], &[1, 3], &[1, 1, 3]] {
+            assert_refused(sign_funding(testbed, slots), "funding outpoint");
+        }
+    }
+    (channels[1].0.hold_local(&mut testbed.node, Vec::new())).unwrap();
+    sign_funding(testbed, &[1, 2, 3]).unwrap();
+
+    let unit_sat = testbed.node.settings.limits.max_funding_fee_sat;
+    let change = WalletInput {
+        outpoint: OutPoint::new(funding.compute_txid(), 3),
+        value_sat: funding.output[3].value.to_sat(),
+    };
+    let sign_bump = |testbed: &mut Testbed, fee_sat| {
+        (testbed.sign_spend(Purpose::FundingBump(1), &[change], fee_sat)).map(drop)
+    };
+    let expected = format!("fee_sat at most {}", 3 * unit_sat);
+    assert_refused(sign_bump(testbed, 3 * unit_sat + 1), &expected);
+    sign_bump(testbed, 3 * unit_sat).unwrap();
+    amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 3 * unit_sat);
+    let expected = format!("at most {}, got {}", 3 * unit_sat, 4 * unit_sat);
+    assert_refused(sign_bump(testbed, 2 * unit_sat + 1), &expected);
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bitcoin::{FeeRate, OutPoint, Txid};
-use lnquorum_channel::wire::{ChannelId, Message};
+use lnquorum_channel::PartyKeys;
+use lnquorum_channel::wire::{AcceptChannel, ChannelId, FundingSigned, Message};
 use lnquorum_node::control::{
     AccountKind, BatchChannel, BatchOutcome, BatchRequest, ChannelPhase, ChannelSummary,
     ControlError, EntryKind, HistoryPage, HistoryRequest, Request,
@@ -15,7 +16,7 @@ use lnquorum_testkit::ledger::TransactionReport;
 use lnquorum_testkit::peers::{Command, PeerOptions};
 use tokio::task::JoinHandle;
 
-use super::fixture::{Fixture, TIMEOUT, enable_vote_deferral, wait_until};
+use super::fixture::{Fixture, TIMEOUT, enable_vote_deferral, wait_for_ledger_view, wait_until};
 use super::proxy::Sender;
 use super::raw_peer::RawPeer;
 
@@ -184,6 +185,21 @@ async fn batch_file_opens_each_channel_once_at_the_chosen_feerate() {
             .all(|fee_msat| fee_msat.abs_diff(fee_sat * 1000 / 3) < 3)
     );
 
+    let table = fixture.run_command("history").await.unwrap();
+    let mut shown_ids = BTreeSet::new();
+    for row in table
+        .lines()
+        .filter(|row| row.contains(&funding.txid.to_string()))
+    {
+        let short_id = row.split_whitespace().nth(5).unwrap();
+        let details = fixture
+            .run_command(&format!("channel show {short_id}"))
+            .await;
+        let details: serde_json::Value = serde_json::from_str(&details.unwrap()).unwrap();
+        shown_ids.insert(details["channel_id"].to_string());
+    }
+    assert_eq!(shown_ids.len(), 3, "{table}");
+
     let command = format!(
         "channel close --funding-txid {} --feerate-sat-per-vb 11",
         funding.txid
@@ -240,6 +256,69 @@ async fn batch_is_funded_without_the_peers_that_refuse_or_vanish() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn batch_is_funded_without_the_peer_whose_signature_is_false() {
+    let fixture = start_funded(|_| {}).await;
+    let mut forging = RawPeer::connect(&fixture, 2).await;
+    fixture.wait_for_peer_count(3).await;
+    let batch = spawn_batch(&fixture, [0, 2, 1]);
+    let Some(Message::OpenChannel(request)) = forging.receive_message().await else {
+        panic!("expected open_channel");
+    };
+    let derive_point = |index| fixture.peer_options.seed.derive_node_id(index);
+    let keys = PartyKeys {
+        funding_key: derive_point(10),
+        revocation_basepoint: derive_point(11),
+        payment_basepoint: derive_point(12),
+        delayed_payment_basepoint: derive_point(13),
+        htlc_basepoint: derive_point(14),
+    };
+    let acceptance = AcceptChannel {
+        temporary_channel_id: request.temporary_channel_id,
+        minimum_depth: 3,
+        config: request.config,
+        keys,
+        first_per_commitment_point: derive_point(15),
+        upfront_shutdown_script: request.upfront_shutdown_script,
+        channel_type: request.channel_type,
+        next_local_nonce: request.next_local_nonce,
+    };
+    forging.send(acceptance.into()).await.unwrap();
+    let message = forging.receive_message().await;
+    let Some(Message::FundingCreated(created)) = message else {
+        panic!("expected funding_created, got {message:?}");
+    };
+    let reply = FundingSigned {
+        channel_id: ChannelId::from_funding_outpoint(&created.get_funding_outpoint()),
+        signature: created.signature,
+    };
+    forging.send(reply.into()).await.unwrap();
+
+    let outcomes = batch.await.unwrap().unwrap();
+    assert!(
+        matches!(&outcomes[1], BatchOutcome::Failed(ControlError::Refused(reason)) if reason.contains("signature")),
+        "{outcomes:?}"
+    );
+    assert_ne!(confirm_batch(&fixture, 2).await.txid, created.funding_txid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_funding_from_one_output_is_refused_until_the_first_confirms() {
+    let fixture = start_funded(|_| {}).await;
+    let peer_id = hex::encode(fixture.get_peer_id(0));
+    let command = format!("channel open --peer-id {peer_id} --amount-sat {CAPACITY_SAT}");
+    let results = tokio::join!(fixture.run_command(&command), fixture.run_command(&command));
+    let ((Ok(_), Err(error)) | (Err(error), Ok(_))) = results else {
+        panic!("expected one funding and one error, got {results:?}");
+    };
+    assert!(
+        error.contains("repeat it once the earlier fundings") && error.contains("--batch"),
+        "{error}"
+    );
+    confirm_batch(&fixture, 1).await;
+    fixture.run_command(&command).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restarted_node_funds_a_batch_whose_commitments_were_all_proposed() {
     let fixture = crash_while_holding_commitments(4).await;
     confirm_batch(&fixture, 4).await;
@@ -250,7 +329,7 @@ async fn restarted_node_funds_a_batch_whose_commitments_were_all_proposed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restarted_node_abandons_a_batch_that_lacks_a_commitment_and_frees_its_input() {
-    let fixture = crash_while_holding_commitments(66).await;
+    let mut fixture = crash_while_holding_commitments(66).await;
     let is_closed = |channel: &ChannelSummary| channel.phase == ChannelPhase::Closed;
     wait_for_channels(&fixture, |channels| {
         channels.len() == 64 && channels.iter().all(is_closed)
@@ -266,6 +345,16 @@ async fn restarted_node_abandons_a_batch_that_lacks_a_commitment_and_frees_its_i
         ),
         "{outcomes:?}"
     );
+
+    // A host with an empty disk lists the abandoned channels as opening again.
+    fixture.ledger.mine_mempool().await.unwrap();
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.start_node().await;
+    wait_for_channels(&fixture, |channels| channels.len() >= 66).await;
+    wait_for_ledger_view(&fixture.control).await;
+    let outcomes = spawn_batch(&fixture, [0, 1]).await.unwrap().unwrap();
+    let is_existing = |outcome| matches!(outcome, &BatchOutcome::Existing(_));
+    assert!(outcomes.iter().all(is_existing), "{outcomes:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -158,4 +158,5 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Simulating attacks on each rule of the budgets](fee-attacks.md)
 - [A check of the failover](failover-check.md)
 - [A check of light voters](light-voters-check.md)
+- [A check of batch opening and onions](opening-and-onion-check.md)
 - [A check of invoices, routed payments and rebalancing](payments-check.md)

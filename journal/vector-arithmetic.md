@@ -67,4 +67,5 @@ On the node, all secp256k1 work is 13%.
 
 - Each limb has a bound that depends only on the sequence of operations. Debug builds assert it, so one run covers all inputs.
 - The published vectors of BIPs 327, 340, 341 and 445 and of the taproot BOLT pass with the feature, as did 60 unused workload seeds and 100 of the protocol's.
+- Three workload seeds give identical reports with and without the feature. The fuzzer ran 533,000 inputs in ten minutes without a failure.
 - No test compares the addresses that the code reads. The binary has no gather instruction, and the source indexes memory only with loop counters.

@@ -1,5 +1,6 @@
 //! Finds the requests that name a fee output, and the slots whose budgets pay for a channel.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -24,16 +25,6 @@ struct SlotEntries {
     outgoing_slots: Vec<Slot>,
 }
 
-impl SlotEntries {
-    fn iter_outpoints(&self) -> impl Iterator<Item = OutPoint> {
-        (self
-            .certified_outpoints
-            .iter()
-            .chain(&self.pending_outpoints))
-        .copied()
-    }
-}
-
 impl BudgetIndex {
     /// Replaces the entries of `slot`. Those of its certified state stay if `certified` is `None`,
     /// because that state is then archived.
@@ -43,40 +34,63 @@ impl BudgetIndex {
         certified: Option<&SlotState>,
         pending: &[Arc<SignedStep>],
     ) {
-        let mut entries = self.remove_slot(slot);
+        let mut entries = self.slots.remove(&slot).unwrap_or_default();
         if let Some(state) = certified {
             let outputs = state.budgets.iter().flat_map(|budget| &budget.outputs);
-            entries.certified_outpoints = outputs.map(|output| output.outpoint).collect();
-            entries.outgoing_slots = (state.budgets.iter())
+            let outpoints = outputs.map(|output| output.outpoint).collect();
+            self.replace_outpoints(slot, &mut entries.certified_outpoints, outpoints);
+            let outgoing_slots: Vec<_> = (state.budgets.iter())
                 .filter(|budget| budget.is_admitted)
                 .filter_map(|budget| Some(budget.get_route()?.slot))
                 .collect();
+            if outgoing_slots != entries.outgoing_slots {
+                for paid in entries
+                    .outgoing_slots
+                    .iter()
+                    .filter(|paid| !outgoing_slots.contains(paid))
+                {
+                    self.source_slots.remove(&(*paid, slot));
+                }
+                let added =
+                    (outgoing_slots.iter()).filter(|paid| !entries.outgoing_slots.contains(paid));
+                self.source_slots.extend(added.map(|&paid| (paid, slot)));
+                entries.outgoing_slots = outgoing_slots;
+            }
         }
-        entries.pending_outpoints = (pending.iter().flat_map(|signed| &signed.step.operations))
+        let outpoints = (pending.iter().flat_map(|signed| &signed.step.operations))
             .flat_map(|operation| match operation {
                 Operation::RequestBudget(request) => &request.outputs[..],
                 _ => &[],
             })
             .map(|output| output.outpoint)
             .collect();
-        for outpoint in entries.iter_outpoints() {
-            *self.output_counts.entry((outpoint, slot)).or_default() += 1;
-        }
-        (self.source_slots).extend(entries.outgoing_slots.iter().map(|&paid| (paid, slot)));
+        self.replace_outpoints(slot, &mut entries.pending_outpoints, outpoints);
         if entries != SlotEntries::default() {
             self.slots.insert(slot, entries);
         }
     }
 
-    fn remove_slot(&mut self, slot: Slot) -> SlotEntries {
-        let entries = self.slots.remove(&slot).unwrap_or_default();
-        for outpoint in entries.iter_outpoints() {
-            self.output_counts.remove(&(outpoint, slot));
+    /// Replaces the list `current` of `slot`. A step changes few requests, so the counts of the common
+    /// prefix and suffix stay.
+    fn replace_outpoints(&mut self, slot: Slot, current: &mut Vec<OutPoint>, next: Vec<OutPoint>) {
+        let is_equal = |(first, second): &(&OutPoint, &OutPoint)| first == second;
+        let prefix_length = current.iter().zip(&next).take_while(is_equal).count();
+        let (removed, added) = (&current[prefix_length..], &next[prefix_length..]);
+        let suffix_length = (removed.iter().rev().zip(added.iter().rev()))
+            .take_while(is_equal)
+            .count();
+        for &outpoint in &added[..added.len() - suffix_length] {
+            *self.output_counts.entry((outpoint, slot)).or_default() += 1;
         }
-        for &paid in &entries.outgoing_slots {
-            self.source_slots.remove(&(paid, slot));
+        for &outpoint in &removed[..removed.len() - suffix_length] {
+            if let Entry::Occupied(mut count) = self.output_counts.entry((outpoint, slot)) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
         }
-        entries
+        *current = next;
     }
 
     /// Tells whether any request names `outpoint`.
@@ -102,5 +116,39 @@ impl BudgetIndex {
     pub fn list_source_slots(&self, paid_slot: Slot) -> Vec<Slot> {
         let pairs = (self.source_slots).range((paid_slot, 0)..=(paid_slot, Slot::MAX));
         pairs.map(|&(_, slot)| slot).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Txid;
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    #[test]
+    fn counts_follow_each_replacement_of_a_list() {
+        let lists: [&[u32]; 7] = [
+            &[],
+            &[1],
+            &[1, 1],
+            &[1, 2, 3],
+            &[1, 3],
+            &[2, 3, 1],
+            &[3, 1, 3],
+        ];
+        let build_outpoint = |vout: &u32| OutPoint::new(Txid::all_zeros(), *vout);
+        let (mut index, mut current) = (BudgetIndex::default(), Vec::new());
+        for list in lists
+            .iter()
+            .flat_map(|first| lists.iter().flat_map(move |second| [first, second]))
+        {
+            index.replace_outpoints(7, &mut current, list.iter().map(build_outpoint).collect());
+            let mut expected = BTreeMap::new();
+            for vout in *list {
+                *expected.entry((build_outpoint(vout), 7)).or_default() += 1;
+            }
+            assert_eq!(index.output_counts, expected);
+        }
     }
 }

@@ -156,9 +156,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // The index omits archived requests.
     (
         "crates/protocol/src/voter/budget_index.rs",
-        "let mut entries = self.remove_slot(slot);",
-        r#"let mut entries = self.remove_slot(slot);
-        if crate::is_mutated("budget_ignores_archived_requests") { entries = SlotEntries::default(); }"#,
+        "let mut entries = self.slots.remove(&slot).unwrap_or_default();",
+        r#"let mut entries = self.slots.remove(&slot).unwrap_or_default();
+        if crate::is_mutated("budget_ignores_archived_requests") {
+            self.replace_outpoints(slot, &mut entries.certified_outpoints, Vec::new());
+            for paid in entries.outgoing_slots.drain(..) { self.source_slots.remove(&(paid, slot)); }
+        }"#,
     ),
     // A voter signs for outputs that its ledger view lacks.
     (

@@ -108,6 +108,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [The cost of an update: memory, overhead and overload](cost-of-an-update.md)
 - [Reducing the curve work of an update](curve-costs.md)
 - [Curve arithmetic in AVX-512 lanes](vector-arithmetic.md)
+- [A device's CPU time without curve code of our own](default-build-cpu.md)
 - [What a voter spends besides secp256k1](voter-overhead.md)
 - [Lighter devices](lighter-devices.md)
 - [A device's memory, and the floors of its CPU time and writes](device-memory.md)

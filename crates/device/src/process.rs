@@ -1,7 +1,10 @@
 //! What every command's process sets up: the log, limits, runtimes and signals.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 pub use tracing::level_filters::LevelFilter;
 
@@ -22,6 +25,18 @@ impl ProcessArgs {
         init_logging(self.log_format, default_level);
         raise_open_file_limit();
     }
+}
+
+/// Refuses to let root write to another user's `directory`, whose service could not read the new files.
+pub fn check_directory_owner(directory: &Path) -> anyhow::Result<()> {
+    let owner_uid = directory.metadata().map_or(0, |metadata| metadata.uid());
+    anyhow::ensure!(
+        owner_uid == 0 || !geteuid().is_root(),
+        "{} belongs to user id {owner_uid}, who could not read files that root writes there; \
+         run this command as that user, as in `runuser --login --shell /bin/bash USER`",
+        directory.display()
+    );
+    Ok(())
 }
 
 /// Runs `future` on a new multi-threaded Tokio runtime.

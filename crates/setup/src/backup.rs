@@ -4,7 +4,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::file::{PRIVATE_MODE, Record, read_file, write_file};
+use crate::file::{PRIVATE_MODE, Record, get_parent_directory, read_file, write_file};
 use crate::key_file::StoredKeys;
 use crate::manifest_file::ManifestBody;
 use crate::rotation::format::{read_with_rotation, write_with_rotation};
@@ -36,6 +36,22 @@ pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, Setup
     let is_encrypted = matches!(backup.keys, StoredKeys::Encrypted(_));
     write_with_rotation(backup, manifest.rotation, output_path)?;
     Ok(is_encrypted)
+}
+
+/// Requires that `path` is free, and that a file can be created beside it.
+pub fn check_backup_path(path: &Path) -> Result<(), SetupError> {
+    refuse_existing_file(path)?;
+    let parent = get_parent_directory(path);
+    (tempfile::tempfile_in(parent).map(drop)).map_err(SetupError::from_io(parent))
+}
+
+/// Tells whether the file at `path` is a backup with the present key file and roster of `directory`.
+pub fn is_current_backup(directory: &Path, path: &Path) -> Result<bool, SetupError> {
+    let Ok((backup, _)) = read_with_rotation::<Backup>(path) else {
+        return Ok(false);
+    };
+    Ok(backup.keys == StoredKeys::read(&directory.join(KEY_FILE))?
+        && backup.manifest.roster == ManifestFile::load(&directory.join(MANIFEST_FILE))?.roster)
 }
 
 /// Restores the backup at `backup_path` into `directory`, which must have no key file. A

@@ -29,7 +29,7 @@ pub struct KeyFile {
     passphrase: Option<Passphrase>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum StoredKeys {
     Plaintext(Vec<u8>),
     Encrypted(Ciphertext),

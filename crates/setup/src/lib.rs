@@ -32,7 +32,7 @@ mod proposal_file;
 mod roster;
 pub mod rotation;
 
-pub use backup::{create_backup, restore_backup};
+pub use backup::{check_backup_path, create_backup, is_current_backup, restore_backup};
 pub use ceremony::{KeyCeremony, Progress, join_cluster};
 pub use config::{CoordinatorConfig, FailoverConfig, NodeConfig, NodeId, NodeLimits, VoterConfig};
 pub use console::{Console, approve_locally, get_unix_time_s};

@@ -36,7 +36,7 @@ pub struct Passphrase {
 }
 
 /// Bytes encrypted with XChaCha20-Poly1305 under a key that Argon2id derives from a passphrase.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ciphertext {
     salt: [u8; 16],
     nonce: [u8; 24],

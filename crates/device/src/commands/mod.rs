@@ -6,6 +6,7 @@ pub mod completions;
 mod enroll;
 pub mod relay;
 pub mod rotation;
+mod rotation_run;
 pub mod setup;
 pub mod voter;
 pub mod wallet;

@@ -16,8 +16,10 @@ use lnquorum_setup::{
 use lnquorum_voter::StoppedVoter;
 
 use super::relay::RelayOption;
+pub use super::rotation_run::RunArgs;
 use super::setup::{print_manifest, print_roster};
 use crate::output::MissingFiles;
+use crate::process::check_directory_owner;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A file that exists can also change, as while it is being copied.
@@ -25,12 +27,14 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// A paused voter can punish no breach, and a paused node serves no peer. So each waits only this long
 /// for all files together.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(300);
-const INSTALLED_NOTICE: &str =
+pub(super) const INSTALLED_NOTICE: &str =
     "This roster is already installed. Another rotation needs a new exchange directory.";
 
 /// The steps of a rotation on a voter's host.
 #[derive(clap::Subcommand)]
 pub enum Step {
+    /// On every host but a replacement: take all of its steps below, and write its new backup. Repeat it to resume.
+    Run(RunArgs),
     /// Step 1, on every voter that continues: create its next identity. A replacement runs `setup init`.
     Init(Directories),
     /// Step 2, on any host of the cluster: build the next roster from all voters' identity files.
@@ -78,7 +82,7 @@ pub struct Directories {
     #[arg(long)]
     pub exchange: PathBuf,
     #[command(flatten)]
-    relay: RelayOption,
+    pub(super) relay: RelayOption,
 }
 
 #[derive(clap::Args)]
@@ -92,7 +96,9 @@ pub struct Rounds {
 
 pub fn run(step: Step) -> anyhow::Result<()> {
     let directories = match &step {
-        Step::Init(directories) | Step::Roster(directories) => directories,
+        Step::Run(RunArgs { directories, .. })
+        | Step::Init(directories)
+        | Step::Roster(directories) => directories,
         Step::Keygen { rounds, .. }
         | Step::Switch { rounds, .. }
         | Step::Join { rounds, .. }
@@ -104,6 +110,9 @@ pub fn run(step: Step) -> anyhow::Result<()> {
 /// Runs `step` on the local exchange directory, and ignores `--relay`.
 fn run_step(step: Step) -> anyhow::Result<()> {
     match step {
+        Step::Run(args) => {
+            args.run_steps(|_| anyhow::bail!("--drain needs the program lnquorum"))?
+        }
         Step::Init(Directories { dir, exchange, .. }) => {
             let path = create_next_identity(&dir, &exchange)?;
             println!("Wrote {}, which `rotation roster` needs.", path.display());
@@ -128,40 +137,15 @@ fn run_step(step: Step) -> anyhow::Result<()> {
                 println!("{INSTALLED_NOTICE}");
                 return Ok(());
             }
-            let mut ceremony = NextKeyCeremony::open(dir, exchange, fingerprint, &replace)?;
-            rounds.run_until_blocked(|| Ok((ceremony.advance()?, None)))?;
-            println!("The next keys are ready. Go on only once EVERY voter has printed this.");
+            rounds.generate_next_keys(fingerprint, &replace)?;
         }
         Step::Switch {
             rounds,
             carriers,
             abandon,
         } => {
-            let (mut voter, mut result) = (rounds.open_voter()?, None);
-            rounds.run_until_blocked(|| {
-                Ok(match voter.switch_keys(carriers, &abandon)? {
-                    Progress::Waiting(missing_files) => {
-                        (missing_files, voter.is_paused().then_some(PAUSE_TIMEOUT))
-                    }
-                    Progress::Complete(manifest) => {
-                        result = Some(manifest);
-                        Default::default()
-                    }
-                })
-            })?;
-            if let Some(manifest) = result {
-                voter.finish_erasure()?;
-                println!("The rotation is complete on this voter, and its old keys are erased.");
-                print_manifest(&manifest)?;
-                let config = read_toml::<VoterConfig>(&rounds.directories.dir.join(CONFIG_FILE));
-                if let Some(config) = config.ok().filter(|config| config.listen.is_none()) {
-                    println!(
-                        "It dials {:?}. Edit `dial` if a coordinator is missing or replaced.",
-                        config.dial
-                    );
-                }
-                println!("Make a new backup now, and DESTROY every earlier backup of this voter.");
-            }
+            rounds.switch_keys(carriers, &abandon)?;
+            println!("Make a new backup now, and DESTROY every earlier backup of this voter.");
         }
         Step::Join {
             rounds,
@@ -182,11 +166,58 @@ impl Directories {
         self,
         command: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
     ) -> anyhow::Result<()> {
+        check_directory_owner(&self.dir)?;
         (self.relay).run_command(&self.exchange, MAX_ROTATION_BYTES, command)
     }
 }
 
 impl Rounds {
+    /// Approves the roster with `fingerprint` on a voter, and generates its next keys.
+    pub(super) fn generate_next_keys(
+        &self,
+        fingerprint: Fingerprint,
+        replaced_names: &[Name],
+    ) -> anyhow::Result<()> {
+        let Directories { dir, exchange, .. } = &self.directories;
+        let mut ceremony = NextKeyCeremony::open(dir, exchange, fingerprint, replaced_names)?;
+        self.run_until_blocked(|| Ok((ceremony.advance()?, None)))?;
+        println!("The next keys are ready. Go on only once EVERY voter has printed this.");
+        Ok(())
+    }
+
+    /// Waits for the node's drain, and switches a voter to its next keys.
+    pub(super) fn switch_keys(
+        &self,
+        carriers: Option<DeviceSet>,
+        abandoned_slots: &[Slot],
+    ) -> anyhow::Result<()> {
+        let (mut voter, mut result) = (self.open_voter()?, None);
+        self.run_until_blocked(|| {
+            Ok(match voter.switch_keys(carriers, abandoned_slots)? {
+                Progress::Waiting(missing_files) => {
+                    (missing_files, voter.is_paused().then_some(PAUSE_TIMEOUT))
+                }
+                Progress::Complete(manifest) => {
+                    result = Some(manifest);
+                    Default::default()
+                }
+            })
+        })?;
+        if let Some(manifest) = result {
+            voter.finish_erasure()?;
+            println!("The rotation is complete on this voter, and its old keys are erased.");
+            print_manifest(&manifest)?;
+            let config = read_toml::<VoterConfig>(&self.directories.dir.join(CONFIG_FILE));
+            if let Some(config) = config.ok().filter(|config| config.listen.is_none()) {
+                println!(
+                    "It dials {:?}. Edit `dial` if a coordinator is missing or replaced.",
+                    config.dial
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Waits for the manifest with `fingerprint`, and installs it on a coordinator. The wait ends with
     /// an error of `check_attempt` or, if the coordinator `is_paused`, after five minutes.
     pub fn join_next_roster(

@@ -22,6 +22,7 @@ use super::approval::require_confirmation;
 use super::enroll;
 use super::relay::{RelayOption, run_relay};
 use crate::output::MissingFiles;
+use crate::process::check_directory_owner;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -244,17 +245,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             dir,
             deposit_address,
         } => verify_directory(&dir, deposit_address),
-        Step::Backup { dir, output } => {
-            let protection = match lnquorum_setup::create_backup(&dir, &output)? {
-                true => "Restoring it needs the current passphrase.",
-                false => "Its keys are NOT encrypted.",
-            };
-            println!(
-                "Wrote {}. {protection} Store it apart from other backups.",
-                output.display()
-            );
-            Ok(())
-        }
+        Step::Backup { dir, output } => write_backup(&dir, &output),
         Step::Restore { dir, backup } => {
             match lnquorum_setup::restore_backup(&backup, &dir)? {
                 true => println!("Kept the existing config.toml."),
@@ -272,6 +263,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             dir,
             new_passphrase_file,
         } => {
+            check_directory_owner(&dir)?;
             lnquorum_setup::change_passphrase(&dir, || match new_passphrase_file {
                 Some(path) => Passphrase::read_file(&path),
                 None => Passphrase::prompt_new(),
@@ -280,6 +272,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+fn write_backup(directory: &Path, output_path: &Path) -> anyhow::Result<()> {
+    let protection = match lnquorum_setup::create_backup(directory, output_path)? {
+        true => "Restoring it needs the current passphrase.",
+        false => "Its keys are NOT encrypted.",
+    };
+    println!(
+        "Wrote {}. {protection} Store it apart from other backups.",
+        output_path.display()
+    );
+    Ok(())
+}
+
+/// Writes the backup of `directory`, unless an earlier run has written it to `output_path`.
+pub(super) fn finish_backup(directory: &Path, output_path: &Path) -> anyhow::Result<()> {
+    if !lnquorum_setup::is_current_backup(directory, output_path)? {
+        return write_backup(directory, output_path);
+    }
+    println!("{} already has these keys.", output_path.display());
+    Ok(())
 }
 
 impl InitArgs {

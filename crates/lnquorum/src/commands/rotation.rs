@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_crypto::VoterSet;
-use lnquorum_device::commands::rotation::{self, Directories, Rounds};
+use lnquorum_device::commands::rotation::{self, Directories, Rounds, RunArgs};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::{Cluster, Epoch};
 use lnquorum_setup::rotation::{
@@ -18,6 +18,7 @@ use lnquorum_setup::{
     CoordinatorDirectory, Fingerprint, MANIFEST_FILE, Name, RosterFile, SetupError,
 };
 
+const DEFAULT_TIMEOUT_S: u64 = 60;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -38,7 +39,7 @@ pub struct DrainArgs {
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     replace: Vec<Name>,
     /// How long to wait for the other voters.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = DEFAULT_TIMEOUT_S)]
     timeout_s: u64,
     /// Pause a running node until the voters have switched, and install the next manifest. Without it, stop the node first.
     #[arg(long, requires = "fingerprint")]
@@ -50,11 +51,26 @@ pub struct DrainArgs {
 
 pub fn run(step: Step) -> anyhow::Result<()> {
     match step {
+        Step::Voter(rotation::Step::Run(args)) if args.drain => {
+            (args.directories.clone()).run_with_relay(|| run_node_steps(args))
+        }
         Step::Voter(step) => rotation::run(step),
         Step::Drain(args) => {
             (args.directories.clone()).run_with_relay(|| super::block_on(drain_node(args)))
         }
     }
+}
+
+fn run_node_steps(args: RunArgs) -> anyhow::Result<()> {
+    args.run_steps(|fingerprint| {
+        super::block_on(drain_node(DrainArgs {
+            directories: args.directories.clone(),
+            replace: args.replace.clone(),
+            timeout_s: DEFAULT_TIMEOUT_S,
+            wait: true,
+            fingerprint: Some(fingerprint),
+        }))
+    })
 }
 
 async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {

@@ -31,7 +31,10 @@ pub use completion::{
 pub use drain_request::DrainRequest;
 pub use handover::{DRAIN_FILE, Handover, format_refusal_file_name, publish_drain};
 pub use pause::{FencedMarker, PauseRequest};
-pub use plan::{NextKeyCeremony, PARENT_MANIFEST_FILE, create_next_identity, create_next_roster};
+pub use plan::{
+    NextKeyCeremony, PARENT_FILE, PARENT_MANIFEST_FILE, create_next_identity, create_next_roster,
+    load_next_keys,
+};
 
 use crate::{MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory};
 
@@ -63,6 +66,17 @@ impl VoterDirectory {
 /// Tells whether the voter of `directory` is between `rotation init` and the end of that rotation.
 pub fn is_rotating(directory: &Path) -> bool {
     directory.join(ROTATION_DIRECTORY).exists()
+}
+
+/// Tells whether the voter of `directory` has sealed itself, has voted, or knows the decided manifest.
+/// Only `rotation switch` or `rotation abort` can follow then.
+pub fn is_switching(directory: &Path) -> Result<bool, SetupError> {
+    for file_name in [SEAL_FILE, VOTES_FILE, MANIFEST_FILE] {
+        if is_present(&get_rotation_path(directory, file_name))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Refuses a `directory` whose keys and manifest a crash may have left of different rosters.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, VoterSet};
 use lnquorum_protocol::VoterIndex;
 
-use super::{PLAN_FILE, ROTATION_DIRECTORY, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
+use super::{PLAN_FILE, ROTATION_DIRECTORY, get_rotation_path, is_present, is_switching};
 use crate::file::Record;
 use crate::manifest_file::ManifestBody;
 use crate::participant::compute_host_id;
@@ -16,7 +16,8 @@ use crate::{
     Progress, RosterFile, SetupError, create_private_directory,
 };
 
-const PARENT_FILE: &str = "parent.bin";
+/// What a replacement must know of the old roster, in the exchange directory.
+pub const PARENT_FILE: &str = "parent.bin";
 /// A copy of the old roster's `manifest.bin`, in the exchange directory.
 pub const PARENT_MANIFEST_FILE: &str = "parent.manifest";
 
@@ -83,6 +84,14 @@ pub fn create_next_identity(
     let path = get_identity_path(exchange_directory, participant.name);
     participant.write(&path)?;
     Ok(path)
+}
+
+/// Reads the keys from [`create_next_identity`] or, on a replacement, the only keys of `directory`.
+pub fn load_next_keys(directory: &Path) -> Result<KeyFile, SetupError> {
+    match is_present(&directory.join(MANIFEST_FILE))? {
+        true => KeyFile::load(&directory.join(ROTATION_DIRECTORY)),
+        false => KeyFile::load(directory),
+    }
 }
 
 /// Builds the roster that follows the one in `directory`, from every voter's `NAME.identity` in
@@ -171,10 +180,8 @@ impl NextKeyCeremony {
         replaced_names: &[Name],
     ) -> Result<Self, SetupError> {
         let refuse = |reason: String| Err(SetupError::Rotation(reason));
-        for file_name in [SEAL_FILE, VOTES_FILE, MANIFEST_FILE] {
-            if is_present(&get_rotation_path(directory, file_name))? {
-                return refuse("finish `rotation switch` or `rotation abort` first".into());
-            }
+        if is_switching(directory)? {
+            return refuse("finish `rotation switch` or `rotation abort` first".into());
         }
         let roster = RosterFile::load(exchange_directory)?;
         roster.check_fingerprint(fingerprint)?;

@@ -121,6 +121,7 @@ fn print_proposal(directory: &Path, cluster: &Cluster, file: &ProposalFile) -> a
 }
 
 async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Result<()> {
+    crate::process::check_directory_owner(&target.dir)?;
     let console = Console::open(&target.dir)?;
     let (cluster, directory) = (console.cluster(), console.directory());
     let mut file = ProposalFile::load(&target.file, cluster)?;

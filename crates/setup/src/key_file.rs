@@ -184,6 +184,11 @@ impl KeyFile {
         self.passphrase.is_some()
     }
 
+    /// Returns the passphrase that has opened the file, if it is encrypted.
+    pub fn get_passphrase(&self) -> Option<&Passphrase> {
+        self.passphrase.as_ref()
+    }
+
     /// Records `fingerprint` durably, or refuses it if the file serves another roster.
     pub(crate) fn bind_to_roster(&mut self, fingerprint: Fingerprint) -> Result<(), SetupError> {
         if self.fingerprint.is_none() {

@@ -106,6 +106,11 @@ impl Passphrase {
         Ok(passphrase)
     }
 
+    /// Returns the secret bytes from which [`Self::new`] builds an equal passphrase.
+    pub fn expose_bytes(&self) -> &[u8] {
+        self.verbatim_bytes.as_ref().unwrap_or(&self.bytes)
+    }
+
     pub(crate) fn encrypt(&self, plaintext: &[u8]) -> Result<Ciphertext, SetupError> {
         if self.bytes.is_empty() {
             return Err(build_empty_error());

@@ -7,6 +7,7 @@ mod enroll;
 pub mod relay;
 pub mod rotation;
 mod rotation_run;
+mod service;
 pub mod setup;
 pub mod voter;
 pub mod wallet;

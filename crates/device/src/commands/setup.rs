@@ -19,8 +19,8 @@ use lnquorum_setup::{
 };
 
 use super::approval::require_confirmation;
-use super::enroll;
 use super::relay::{RelayOption, run_relay};
+use super::{enroll, service};
 use crate::output::MissingFiles;
 use crate::process::check_directory_owner;
 
@@ -46,6 +46,8 @@ enum Step {
     },
     /// Step 2, for every participant: create its keys, confirm the roster and install the manifest. Repeat it to resume.
     Enroll(enroll::Args),
+    /// Step 5, as root: create the participant's user, credential and systemd unit, and start it.
+    InstallService(service::Args),
     /// Without a network, on every host: create its identity key and configuration.
     Init(InitArgs),
     /// Step 3, on your workstation: build the roster from all identity files.
@@ -217,6 +219,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
         Step::Relay { exchange, listen } => run_relay(&exchange, listen),
         Step::Enroll(args) => enroll::run(args),
+        Step::InstallService(args) => service::run(args),
         Step::Init(args) => initialize_participant(args),
         Step::Roster(args) => create_roster(args),
         Step::Show { exchange, relay } => {

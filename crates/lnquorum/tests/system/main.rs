@@ -16,6 +16,7 @@ mod local_cluster;
 mod node;
 mod onchain;
 mod operations;
+mod operator_pages;
 mod rotation;
 mod scripted;
 mod setup;

@@ -8,4 +8,4 @@ One machine with 32 vCPUs is full at about 2,000 to 2,500 arrivals/s, because al
 
 The guess from one machine: the node, whose 2.0 ms an arrival allow about 3,500/s on the seven cores that the network leaves it.
 
-The smallest cluster that answers it has a machine for each of the seven voters and the node, two for the peers and the ledger, and one for both watchtowers.
+The smallest cluster that answers it has 8 vCPUs for each device, for the node and for two hosts of peers, and 4 for each witness and for both watchtowers together: 76 in all.

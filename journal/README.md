@@ -28,6 +28,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Set-up over public files](set-up.md)
 - [Set-up over the network](file-relay.md)
 - [Rotation](rotation.md)
+- [Fewer steps for the operator](operator-steps.md)
 
 ## Policy and forwards
 

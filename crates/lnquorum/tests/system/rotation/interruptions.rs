@@ -1,6 +1,8 @@
 //! Rotations with steps out of order, an abort, and crashes.
 
 use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
 
 use lnquorum_protocol::{Refusal, Request, Response};
 use lnquorum_setup::rotation::PauseRequest;
@@ -436,4 +438,32 @@ async fn switch_erases_deleted_records_from_the_files() {
     fixture.cluster.start(Process::Voter(2)).unwrap();
     crate::command::wait_until("the erasure", || !marker_path.exists());
     assert!(!has_secret(2));
+}
+
+/// Its standard input is empty, so a question would end the command.
+#[tokio::test]
+async fn run_finishes_the_switch_of_a_sealed_voter_without_a_question() {
+    let mut fixture = start_fixture().await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    commit_on_devices_0_and_1(&rotation);
+    let runs = rotation.voter_names.iter().map(async |name| {
+        let backup_path = fixture.cluster.directory().join(format!("{name}.backup"));
+        let mut command = rotation.build_command("rotation run --replace device4", name);
+        command
+            .arg("--backup")
+            .arg(&backup_path)
+            .stdin(Stdio::null());
+        let mut command = tokio::process::Command::from(command);
+        let output = command.kill_on_drop(true).output().await.unwrap();
+        assert!(
+            output.status.success() && backup_path.exists(),
+            "{output:?}"
+        );
+    });
+    let timeout = Duration::from_secs(120);
+    (tokio::time::timeout(timeout, futures::future::join_all(runs)).await).unwrap();
+    rotation.join_coordinators().unwrap();
+    restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
 }

@@ -13,7 +13,9 @@ use crate::scalar::reduce_scalar;
 use crate::{CryptoError, Point};
 
 /// A single-use secret nonce. It can be neither cloned nor serialized, and signing consumes it.
-pub struct SecretNonce(pub(crate) Zeroizing<[Scalar; 2]>);
+///
+/// The scalars are boxed, because moving a nonce out of a collection leaves its bytes unerased.
+pub struct SecretNonce(pub(crate) Box<Zeroizing<[Scalar; 2]>>);
 
 /// A signer's public nonce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -39,7 +41,7 @@ impl SecretNonce {
         let scalars = Zeroizing::new(Vec::from_iter(randomness.iter().map(derive_scalars)));
         let points = derive_points(scalars.as_flattened());
         (
-            (scalars.iter().map(|pair| Self(Zeroizing::new(*pair)))).collect(),
+            scalars.iter().map(Self::from_scalars).collect(),
             points
                 .as_chunks()
                 .0
@@ -53,7 +55,11 @@ impl SecretNonce {
     pub(crate) fn from_randomness(randomness: &[u8; 32]) -> (Self, PublicNonce) {
         let scalars = Zeroizing::new(derive_scalars(randomness));
         let points = scalars.each_ref().map(derive_point);
-        (Self(scalars), PublicNonce(points))
+        (Self::from_scalars(&scalars), PublicNonce(points))
+    }
+
+    fn from_scalars(scalars: &[Scalar; 2]) -> Self {
+        Self(Box::new(Zeroizing::new(*scalars)))
     }
 }
 
@@ -105,5 +111,18 @@ impl fmt::Debug for SecretNonce {
         formatter
             .debug_struct("SecretNonce")
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn moving_a_secret_nonce_leaves_no_copy_of_its_scalars() {
+        let (mut nonces, _) = SecretNonce::generate_batch(1, &mut rand::rng());
+        let address = nonces[0].0.as_ptr();
+        let moved = nonces.pop().expect("the batch has one nonce");
+        assert_eq!(moved.0.as_ptr(), address);
     }
 }

@@ -63,7 +63,7 @@ fn bip445_nonce_generation_vectors() {
         .find(|case| case["secshare"].is_null())
         .unwrap();
     let (secret, public) = SecretNonce::from_randomness(&decode(&case["rand"]));
-    assert_eq!(*secret.0, parse_secret_nonce(&case["expected"][0]));
+    assert_eq!(**secret.0, parse_secret_nonce(&case["expected"][0]));
     assert_eq!(public.to_bytes(), decode(&case["expected"][1]));
 }
 

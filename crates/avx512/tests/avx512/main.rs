@@ -3,6 +3,7 @@
 #![cfg(target_arch = "x86_64")]
 #![allow(clippy::unwrap_used)]
 
+mod crafted;
 mod differential;
 mod reference;
 mod side_channels;

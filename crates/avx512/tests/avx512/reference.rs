@@ -8,7 +8,7 @@ use lnquorum_avx512::{Coordinates, Engine, Sum};
 /// A sum in which each point is given as its factor of the generator, with zero for no addend.
 pub type SumLogarithms = (Scalar, Vec<(Scalar, Scalar)>);
 
-fn encode_key(key: PublicKey) -> Coordinates {
+pub fn encode_key(key: PublicKey) -> Coordinates {
     let encoded = key.serialize_uncompressed();
     encoded[1..].as_chunks().0.try_into().unwrap()
 }
@@ -91,6 +91,6 @@ pub fn check_decompression(engine: Engine, encodings: &[[u8; 33]]) {
     );
 }
 
-fn convert_scalar(scalar: &Scalar) -> secp256k1::Scalar {
+pub fn convert_scalar(scalar: &Scalar) -> secp256k1::Scalar {
     secp256k1::Scalar::from_be_bytes(scalar.to_bytes().into()).unwrap()
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod batch;
+mod batched_points;
 mod commitment;
 mod fixture;
 mod identity;

@@ -162,3 +162,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [A check of light voters](light-voters-check.md)
 - [A check of batch opening and onions](opening-and-onion-check.md)
 - [A check of invoices, routed payments and rebalancing](payments-check.md)
+- [A check of the batched and the vector curve arithmetic](curve-check.md)

@@ -24,6 +24,24 @@ A crash can now leave the log one step behind the voters. That is exactly what a
 **Signatures.** The log's writer signed each commit's steps together, after the commit. It now signs before the commit, so the batches keep their size. Below 1,500 steps a second and 128 active steps,
 a step signs itself, because the wait for the next commit was 1.8 of the 2.6 ms.
 
+## Result
+
+Three alternating runs of `slow_device.toml` on an idle machine with 32 AMD EPYC vCPUs, with the `timing` log. Each passed its history check.
+The second column also has [proposals before certificates](step-overhead.md#built), which gains 0.1 ms a step, and ten temporary log lines a step in the node.
+
+| | `dfd84a57` | `67ec6195` |
+|---|---|---|
+| a step's wait for the log, mean ms | 2.7, 2.8, 2.7 | 0.1, 0.1, 0.1 |
+| a step, mean ms | 39.4, 40.0, 39.7 | 36.9, 37.3, 37.5 |
+| an update's p50, ms | 82.7, 84.9, 83.9 | 77.9, 79.5, 79.2 |
+| its p99 | 140.0, 144.2, 141.1 | **128.7, 131.2, 133.1** |
+| a whole forward's p99 | 361, 374, 369 | **336, 343, 345** |
+| a device's CPU for an arrival, ms | 2.24, 2.42, 2.40 | 2.36, 2.53, 2.44 |
+| the node's | 2.59, 2.75, 2.77 | 2.74, 2.96, 2.83 |
+| the node's writes for an arrival, KB | 14.2, 14.2, 14.1 | 15.1, 15.0, 14.9 |
+
+**The targets of 115 and 301 ms are missed.** A device's CPU rose by about 4%, probably because fewer steps share a frame and a signature. The effect above 1,500 steps a second was not measured.
+
 ## Tests
 
 `CrashesBeforeLogSync` stalls a lone node's log under load, crashes it ten times, and compares the history with what the peers saw. A quarter of all generated seeds now have a sync of 20 ms, which outlasts a round.

@@ -16,6 +16,7 @@ give the key share. The scalars are now boxed, so they never move. The defect is
 | Is the vector code right for points that a peer chooses? | `crafted.rs`: extreme limbs of x, y = 1 and -1, points related by small factors and the endomorphism, the largest GLV halves, 999 products, and an invalid encoding in each lane. The earlier tests had only multiples of the generator, whose coordinates look random. | It equals libsecp256k1. |
 | Are the limb bounds and each `unsafe` sound? | Reading. The largest magnitude is 768, against a limit of 2,000. | Yes. |
 | Is `secret * G` constant-time, and its stack erased? | The tests in `side_channels.rs`, also fully optimized without LTO. | Yes. |
+| Do the published vectors pass? | BIPs 327, 340 and 445, with and without the feature. | Yes. |
 | Does a CPU without IFMA work? | The curve and batch tests with the feature, under Valgrind. | Yes. |
 | Do the shorter queues weaken a secret or P8? | Reading, and the client's tests with lying and slow voters. | No. K devices still compute each sum, and each device checks its own terms before it votes. The preference only orders devices that were already eligible. |
 
@@ -38,4 +39,4 @@ The checks of our own secrets, and of a peer's claims about them, remain constan
 
 ## Not checked
 
-The release build with thin LTO for constant time and erasure; memory addresses and measured times; the published vectors after the nonce fix; other architectures; and the latency of the shorter queues under load.
+The release build with thin LTO for constant time and erasure; memory addresses and measured times; other architectures; and the latency of the shorter queues under load.

@@ -74,13 +74,15 @@ impl RecordTable {
     /// Deletes unused value files. With `is_log_structured`, it atomically moves the records of the B-tree
     /// into a new value log. Call it only once the segments have shown that this database is current.
     pub fn prepare_value_log(&mut self, directory: &Path, is_log_structured: bool) -> Result<()> {
-        match &self.value_log {
-            Some(log) => return log.index.delete_unused_files(),
-            None if !is_log_structured => return Ok(()),
-            None => {}
+        if let Some(log) = &self.value_log {
+            return log.index.delete_unused_files();
         }
         let mut log = ValueLog::new(directory);
+        // The files of an interrupted conversion would otherwise outlast an erasure.
         log.index.delete_unused_files()?;
+        if !is_log_structured {
+            return Ok(());
+        }
         let mut writer = ValueWriter::new(&log.index, &|| ());
         for table in (0..=u8::MAX).map(Table) {
             let read_page = |first_key: &[u8]| self.read_records(table, first_key);

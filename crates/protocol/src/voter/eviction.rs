@@ -49,9 +49,14 @@ impl Voter {
         })
     }
 
-    /// Restores the evicted states that a later record needs in memory.
+    /// Restores the evicted states that a later record may need in memory, and evicts the unneeded ones again.
     pub fn finish_loading(&self) -> Result<(), RecordError> {
-        self.restore_idle_states(Records::needs_state).map(drop)
+        let slots = self.list_evicted_slots(Records::needs_state);
+        slots.into_par_iter().try_for_each(|slot| {
+            (self.restore_state(slot)).map_err(|_| RecordError::Unreadable(slot))?;
+            self.evict_state(slot);
+            Ok(())
+        })
     }
 
     /// [`Self::restore_state`], unless the channel is resolved.
@@ -65,23 +70,21 @@ impl Voter {
         self.restore_state(slot)
     }
 
-    /// Restores and returns the evicted states that `is_selected` selects.
-    pub(super) fn restore_idle_states(
+    /// Restores and returns all evicted states.
+    pub(super) fn restore_idle_states(&self) -> Result<Vec<Option<Arc<CertifiedState>>>, Refusal> {
+        let slots = self.list_evicted_slots(|_, _, _| true);
+        (slots.into_iter().map(|slot| self.restore_state(slot))).collect()
+    }
+
+    fn list_evicted_slots(
         &self,
         is_selected: impl Fn(&Records, Slot, &VoterSlot) -> bool,
-    ) -> Result<Vec<Option<Arc<CertifiedState>>>, RecordError> {
-        let slots = {
-            let records = self.records.lock();
-            let selected = (records.slots.iter()).filter(|(slot, record)| {
-                record.get_idle_channel().is_some() && is_selected(&records, **slot, record)
-            });
-            Vec::from_iter(selected.map(|(slot, _)| *slot))
-        };
-        let restore = |slot| {
-            self.restore_state(slot)
-                .map_err(|_| RecordError::Unreadable(slot))
-        };
-        slots.into_iter().map(restore).collect()
+    ) -> Vec<Slot> {
+        let records = self.records.lock();
+        let selected = (records.slots.iter()).filter(|(slot, record)| {
+            record.get_idle_channel().is_some() && is_selected(&records, **slot, record)
+        });
+        selected.map(|(slot, _)| *slot).collect()
     }
 
     /// Evicts the state of `slot` if the voter is above its limit, and the disk has that state.
@@ -148,7 +151,9 @@ impl Records {
             || votes.close_request.is_some()
             || votes.merged.is_some()
             || record.get_proposal().is_some()
+            // A preimage stays stored after its HTLC has ended, which only the state shows.
             || self.preimages.contains_key(&slot)
+                && (record.certified.is_none() || !self.list_live_preimages(slot).is_empty())
             || self.receipts.contains_key(&slot)
             || self.restart.reported_slots.contains(&slot)
             || self.archivable_slots.contains(&slot)

@@ -15,8 +15,7 @@ use crate::{
 impl Voter {
     /// Summarizes the records of a voter that serves no request and has archived no resolved state.
     pub fn build_seal(&self, resolved_slots: &[Slot]) -> Result<Seal, SealError> {
-        let _held_states =
-            (self.restore_idle_states(|_, _, _| true)).map_err(|_| SealError::LostState)?;
+        let _held_states = (self.restore_idle_states()).map_err(|_| SealError::LostState)?;
         let records = self.records.lock();
         if records.has_lost_state {
             return Err(SealError::LostState);

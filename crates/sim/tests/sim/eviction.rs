@@ -1,7 +1,9 @@
 //! A voter that keeps idle states only on its disk answers like one that has them in memory.
 
-use lnquorum_protocol::{RecordKey, ReportRequest, Request, Response, StateSource, Voter};
-use lnquorum_testkit::script::{DiskReader, InProcessCluster, build_add};
+use lnquorum_protocol::{
+    RecordKey, ReportRequest, Request, Response, Source, StateSource, Update, Voter,
+};
+use lnquorum_testkit::script::{DiskReader, InProcessCluster, build_add, build_preimage};
 
 use crate::life_cycle::open_channel;
 use crate::offer_statements::start_cluster;
@@ -13,6 +15,7 @@ fn read_all_slots(cluster: &InProcessCluster) -> Vec<u8> {
     let sender = host.core.identity().public_identity();
     let request = ReportRequest {
         first_slot: 0,
+        has_lost_state: true,
         ..ReportRequest::for_amendments(0)
     };
     let Some(Response::Report(report)) = host.call(sender, Request::GetReport(request)) else {
@@ -30,6 +33,24 @@ fn store_states(cluster: &InProcessCluster) {
     let host = &mut *cluster.hosts[0].lock();
     host.core.checkpoint_states();
     host.disk.apply_writes(host.core.take_writes());
+}
+
+/// Restarts voter 0 with a limit of 0 resident states.
+fn reload_with_eviction(cluster: &InProcessCluster) {
+    let mut host = cluster.hosts[0].lock();
+    let disk = std::mem::take(&mut host.disk);
+    host.reboot();
+    (host.core).set_record_reader(Box::new(DiskReader(disk.records.clone())));
+    host.core.limit_resident_states(0);
+    for (key, value) in &disk.records {
+        match borsh::from_slice(key).unwrap() {
+            RecordKey::Certified(slot) => host.core.load_states(vec![(slot, value.clone())]),
+            _ => host.core.load_record(value),
+        }
+        .unwrap();
+    }
+    host.core.finish_loading().unwrap();
+    host.disk = disk;
 }
 
 /// Tells whether `voter` has the state of `slot` in memory. It cannot read its disk afterward.
@@ -69,25 +90,40 @@ fn loading_evicts_no_state_that_a_later_record_needs() {
     node.force_close(2).unwrap();
     let expected = read_all_slots(&cluster);
 
-    let mut host = cluster.hosts[0].lock();
-    let disk = std::mem::take(&mut host.disk);
-    host.reboot();
-    (host.core).set_record_reader(Box::new(DiskReader(disk.records.clone())));
-    host.core.limit_resident_states(0);
-    for (key, value) in &disk.records {
-        match borsh::from_slice(key).unwrap() {
-            RecordKey::Certified(slot) => host.core.load_states(vec![(slot, value.clone())]),
-            _ => host.core.load_record(value),
-        }
-        .unwrap();
-    }
-    host.core.finish_loading().unwrap();
-    host.disk = disk;
-    drop(host);
+    reload_with_eviction(&cluster);
     assert_eq!(read_all_slots(&cluster), expected);
     let voter = &mut cluster.hosts[0].lock().core;
     assert_eq!(
         [1, 2, 3].map(|slot| is_resident(voter, slot)),
         [true, true, false]
     );
+}
+
+#[test]
+fn recorded_preimage_prevents_eviction_only_until_its_htlc_ends() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let (htlc_id, preimage) = (0, build_preimage(0));
+    let [_, mut settled] = [1, 2].map(|slot| {
+        let mut channel = open_channel(&cluster, node, slot);
+        (channel.receive_updates(node, vec![build_add(0, 2_000_000, 400, ())])).unwrap();
+        let parts = vec![Source { slot, htlc_id }];
+        let response = node.call(0, Request::RecordPaymentPreimage { preimage, parts });
+        assert_eq!(response, Some(Response::Recorded));
+        channel
+    });
+    (settled.send_updates(node, vec![Update::Fulfill { htlc_id, preimage }])).unwrap();
+    store_states(&cluster);
+    let expected = read_all_slots(&cluster);
+
+    let evict_states: [fn(&InProcessCluster); 2] = [
+        |cluster| assert!(cluster.hosts[0].lock().evict_idle_states()),
+        reload_with_eviction,
+    ];
+    for evict_states in evict_states {
+        evict_states(&cluster);
+        assert_eq!(read_all_slots(&cluster), expected);
+        let voter = &mut cluster.hosts[0].lock().core;
+        assert_eq!([1, 2].map(|slot| is_resident(voter, slot)), [true, false]);
+    }
 }

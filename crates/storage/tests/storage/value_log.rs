@@ -164,3 +164,18 @@ fn old_database_is_an_error_and_deletes_no_file() {
     assert_corrupt(Store::open(directory.path()), directory.path());
     assert_eq!(list_value_files(directory.path()).len(), 2);
 }
+
+#[test]
+fn erasure_removes_the_files_of_an_interrupted_conversion() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"old secret");
+    drop(store);
+    // A conversion writes its files before the row that names them.
+    fs::write(directory.path().join("values-1.bin"), "old secret").unwrap();
+
+    let store = Store::open(directory.path()).unwrap();
+    put_record(&store, b"key", b"new secret");
+    store.erase_superseded_records().unwrap();
+    assert_eq!(list_value_files(directory.path()), [] as [PathBuf; 0]);
+    assert_eq!(store.get(TABLE, b"key").unwrap().unwrap(), b"new secret");
+}

@@ -19,7 +19,7 @@ The audit of a stopped voter now reads each state once instead of three times, a
 
 - A state is evicted only after its header was read back from the value log. Reading it again then waits for no commit and no retirement.
 - A request holds its slot's state, and a held state stays.
-- A slot with a pending step, a close, a budget or a preimage stays too. Reports, seals and the memory budget judge those by the state, without a request on that slot.
+- A slot with a pending step, a close, a budget or the preimage of a live HTLC stays too. Reports, seals and the memory budget judge those by the state, without a request on that slot.
 - The overview uses a summary of each channel, and the search for resolved channels only its funding outpoint. Otherwise each scrape of the metrics would decode every state.
 
 The simulation evicts every idle state after each checkpoint. A build that evicted at once, with segments of 64 KiB, ran 287 system tests and found one fault: a report with votes also restored resolved states.

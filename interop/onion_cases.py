@@ -19,9 +19,9 @@ from onion import (
     sign_update,
     split_failure,
 )
-from peer import PEER, build_addition
+from peer import NODE, PEER, build_addition
 from registry import register_node_case
-from wire_channel import UPDATE_ADD, UPDATE_FAIL_MALFORMED, WireChannel
+from wire_channel import UPDATE_ADD, UPDATE_FAIL, UPDATE_FAIL_MALFORMED, WireChannel
 from wire_htlcs import fail_with_message, request_forward, require_replay_refusal
 from wire_setup import open_ready_channel, require_open
 
@@ -103,6 +103,27 @@ def wrap_failure_and_refuse_replay_after_restarts(cluster: Cluster) -> None:
     require_replay_refusal(incoming, *replay)
     restart_node()
     require_replay_refusal(incoming, *replay)
+
+
+@register_node_case
+def encrypt_one_failure_for_each_onion(cluster: Cluster) -> None:
+    """Neither a replay with a far expiry nor a retransmission after a restart reuses a failure's key stream."""
+    channel, height = open_ready_channel(cluster), cluster.get_height()
+    addition = build_addition(AMOUNT_MSAT, height + 200)
+    onion = SentOnion([(cluster.node_id, build_final_payload(AMOUNT_MSAT, height + 5000))], PAYMENT_HASH)
+    channel.send_update(addition, onion=onion)
+    channel.commit_updates()
+    require_equal(channel.receive_failure(), (0, struct.pack(">HI", 18, height + 200)), "the first failure")
+    require_replay_refusal(channel, build_addition(AMOUNT_MSAT, height + 201), onion)
+
+    channel.send_update(addition)
+    channel.commit_updates()
+    # The peer reads the failure, but does not acknowledge it.
+    channel.expect_message(UPDATE_FAIL)
+    channel.peer.parties[NODE].updates.pop()
+    cluster.restart_node()
+    channel.reestablish_channel()
+    require_equal(channel.receive_update(UPDATE_FAIL_MALFORMED)[72:], b"\x80\x02", "the retransmitted failure")
 
 
 @register_node_case

@@ -11,6 +11,7 @@ Each test failed before its fix, apart from the last, whose fault was seen in a 
 | `channel close` exited with 1 on a stopping node, and the next process closed the channel. | The request goes into two stores. The step log refused it, and `data/payments` took it. The load check's scenario `takeover` found this. | `close_request_to_a_stopping_node_is_pending` |
 | After the loss of the node's disk, a repeated batch exited with 3 although all its channels were funded. | Lines were matched in the order of slots, so the channels of an abandoned or double-spent funding came first. Only an annotation says that those are closed. | `restarted_node_abandons_a_batch_that_lacks_a_commitment_and_frees_its_input` |
 | A voter's altered copy of a withdrawal passed as signed. It could hide the real one, and reserved its inputs under a txid that cannot confirm. | A signature covers neither `script_sig` nor its own encoding, and the `bitcoin` crate accepts a 65th byte of 0. | `voters_copy_that_is_invalid_outside_its_signed_fields_reserves_no_input` |
+| The previous hop could get two failures under one key stream, and so learn that the node is the payee. | An overload skipped the HMAC and the replay log; [the other paths](onions.md#one-failure-for-each-key). | `encrypt_one_failure_for_each_onion` |
 | The table of `history` gave all channels of a batch the same id, which commands then refused. | It kept the first 16 digits, and those ids differ in the last four. It now prints both. | `batch_file_opens_each_channel_once_at_the_chosen_feerate` |
 
 ## What held
@@ -44,9 +45,6 @@ These were read, unless marked as seen.
 
 **Onions**
 
-- The node encrypts a failure without checking for a replay if it is overloaded, if the payload is invalid, or if the expiry is too far. Under overload it checks no HMAC either.
-  The previous hop can then reuse an onion's key, get a known failure under the same key stream, and read this node's failure of the first HTLC. That can show that the node is the payee.
-- Under overload, an onion with a wrong HMAC is reported as malformed only if its hash is an invoice's or it was already peeled.
 - A slot returns to the pool after a refused opening. That peer knows its keys, and so the alias of the channel that gets the slot later.
 - The code of the next peer's `update_fail_malformed_htlc` is relayed with all its flags, as BOLT 2 says. With the flag `NODE`, a sender may blame this node.
 - A peer's `channel_update` for another of its channels is taken for ours if both have the same block and output index.

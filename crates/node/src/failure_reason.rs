@@ -10,8 +10,8 @@ pub(crate) const TEMPORARY_NODE_FAILURE: Failure =
     Failure::new(FailureCode::TEMPORARY_NODE_FAILURE);
 /// The other parts of a payment have not arrived in time.
 pub(crate) const MPP_TIMEOUT: Failure = Failure::new(FailureCode::MPP_TIMEOUT);
-/// The code of `update_fail_malformed_htlc` for an HTLC whose onion is lost, so that no failure can be
-/// encrypted. It has only the flag `BADONION`, because each such code of BOLT 4 is permanent.
+/// The code of `update_fail_malformed_htlc` for an HTLC whose failure key is lost, or may have been used
+/// before. It has only the flag `BADONION`, because each such code of BOLT 4 is permanent.
 pub(crate) const LOST_ONION_CODE: FailureCode = FailureCode(0x8002);
 
 /// The packet of a probe, and of an offered HTLC whose own is lost. The peer fails it as malformed.

@@ -1,6 +1,6 @@
 //! The onions that the node has accepted, so that it refuses each a second time.
 //!
-//! An onion's payload fixes an expiry, after which the node refuses it anyway. Until then its tag is in
+//! An onion's payload fixes an expiry, after which the node refuses it anyway. Until a day later its tag is in
 //! memory, and in a table of the history, which a standby also has. The notes of steps cover the second
 //! before that table's commit.
 
@@ -20,6 +20,10 @@ use crate::payment_store::PaymentStore;
 const BUCKET_BLOCKS: u32 = 36;
 /// Above it, the buckets that expire first are dropped early. A tag takes 10 to 21 bytes of memory.
 const MAX_TAG_COUNT: usize = 1 << 23;
+/// How long a tag is kept after its expiry, so that a sender with an outdated height gets `expiry_too_soon`.
+const RETENTION_BLOCKS: u32 = 144;
+/// How far an expiry can exceed `max_expiry_distance_blocks`, and get a tag and `expiry_too_far`.
+const EXCESS_DISTANCE_BLOCKS: u32 = 4032;
 const PAGE_ROW_COUNT: usize = 16_384;
 
 /// Identifies an onion.
@@ -91,11 +95,20 @@ impl ReplayLog {
     }
 }
 
+/// Tells whether the log keeps the tags of onions with `cltv_expiry` at `height`. For any other onion it
+/// cannot detect a replay.
+pub(crate) fn is_expiry_logged(cltv_expiry: u32, height: u32, max_distance_blocks: u32) -> bool {
+    let max_expiry =
+        height.saturating_add(max_distance_blocks.saturating_add(EXCESS_DISTANCE_BLOCKS));
+    (height.saturating_sub(RETENTION_BLOCKS)..=max_expiry).contains(&cltv_expiry)
+}
+
 /// Drops old tags after each block.
 pub(crate) async fn prune_replay_log(node: Arc<Node>) {
     let mut ledger_changes = node.ledger_changes.subscribe();
     while ledger_changes.changed().await.is_ok() {
         let height = node.client.get_confirmed_height().unwrap_or(0);
+        let height = height.saturating_sub(RETENTION_BLOCKS);
         let Some(last_bucket) = node.replay_log.drop_buckets(height, MAX_TAG_COUNT) else {
             continue;
         };

@@ -135,7 +135,7 @@ impl ChannelTask {
         let mut task = Self::new(node, handle, note.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
         task.drop_outdated_instructions();
-        task.restore_onion_tags();
+        task.restore_onions();
         task.restore_funding_plan();
         if is_close_requested(&task.node, task.handle.slot, false) {
             task.begin_shutdown();

@@ -45,7 +45,7 @@ pub(crate) struct Onions {
     pub instructions: BTreeMap<u64, Instruction>,
     /// The payloads of the HTLCs that are addressed to this node, by HTLC id.
     pub final_payloads: BTreeMap<u64, FinalPayload>,
-    /// The keys with which incoming HTLCs are failed, by HTLC id.
+    /// The keys with which incoming HTLCs are failed, by HTLC id. Without one, the failure is not encrypted.
     pub keys: BTreeMap<u64, EphemeralKey>,
     pub tags: Vec<PendingTag>,
     /// The packets of the offered HTLCs that the peer has not acknowledged.
@@ -61,7 +61,7 @@ pub(crate) enum Instruction {
         code: FailureCode,
         onion_hash: [u8; 32],
     },
-    /// It is refused without peeling its onion.
+    /// It is refused in an overload, so the note omits its next packet.
     Overloaded {
         /// Whether the cause is its wait for admission, and not the time of steps.
         has_timed_out: bool,

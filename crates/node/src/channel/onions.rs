@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use lnquorum_channel::wire::{
-    Failure, FailureCode, FinalPayload, ForwardPayload, OnionPacket, PeelError, PeeledOnion,
-    UpdateAddHtlc,
+    Failure, FailureCode, FinalPayload, ForwardPayload, NodeKey, OnionPacket, PeelError,
+    PeeledOnion, UpdateAddHtlc,
 };
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{LiveHtlc, Route};
 
-use super::note::{Instruction, PendingTag, PlainInstruction};
+use super::note::{Instruction, Onions, PendingTag, PlainInstruction};
 use super::{ChannelTask, get_channel};
+use crate::failure_reason::LOST_ONION_CODE;
 use crate::node::Node;
-use crate::replay_log::OnionTag;
+use crate::replay_log::{OnionTag, ReplayLog, is_expiry_logged};
 
 /// The onion of a peer's HTLC. The first task that needs its content peels it.
 pub(crate) struct IncomingOnion {
@@ -26,7 +27,7 @@ pub(crate) struct IncomingOnion {
 
 impl IncomingOnion {
     /// Starts to peel on another task, while the channel's own may be in a round. An HTLC that must wait
-    /// for admission may be refused unread, so then it does not.
+    /// for admission is peeled only in its step, so that a backlog takes no CPU from the admitted ones.
     pub fn start_peeling(node: &Arc<Node>, add: &UpdateAddHtlc) -> Arc<Self> {
         let onion = Arc::new(Self {
             htlc: add.to_htlc(Side::Remote),
@@ -37,13 +38,13 @@ impl IncomingOnion {
         if node.step_load.has_free_capacity() {
             // A message that is discarded meanwhile costs nothing.
             let (node, onion) = (node.clone(), Arc::downgrade(&onion));
-            tokio::spawn(async move { onion.upgrade().map(|onion| onion.peel(&node).is_ok()) });
+            tokio::spawn(async move { Some(onion.upgrade()?.peel(&node.node_key).is_ok()) });
         }
         onion
     }
 
-    fn peel(&self, node: &Node) -> &Result<PeeledOnion, PeelError> {
-        (self.peeled).get_or_init(|| self.packet.peel(&node.node_key, &self.htlc.payment_hash))
+    fn peel(&self, node_key: &NodeKey) -> &Result<PeeledOnion, PeelError> {
+        (self.peeled).get_or_init(|| self.packet.peel(node_key, &self.htlc.payment_hash))
     }
 
     fn build_malformed(&self, code: FailureCode) -> Instruction {
@@ -52,11 +53,85 @@ impl IncomingOnion {
     }
 }
 
+/// Decides which onions get a failure key. A failure's key stream depends only on the onion's ephemeral
+/// key, so two different failures under one key would reveal the XOR of their plaintexts to the peer.
+struct OnionReader<'a> {
+    node_key: &'a NodeKey,
+    replay_log: &'a ReplayLog,
+    height: u32,
+    max_expiry_distance_blocks: u32,
+}
+
+impl OnionReader<'_> {
+    /// Adds the key, the tag and the final payload of `onion` to `onions`. Returns `None` if the HTLC can
+    /// pay an invoice. `refusal` replaces the instruction of an authentic onion that is no replay.
+    fn read_onion(
+        &self,
+        onion: &IncomingOnion,
+        refusal: Option<Instruction>,
+        onions: &mut Onions,
+    ) -> Option<Instruction> {
+        let (htlc, key) = (&onion.htlc, onion.packet.get_ephemeral_key());
+        if onion.is_blinded {
+            return Some(onion.build_malformed(FailureCode::INVALID_ONION_BLINDING));
+        }
+        let peeled = match onion.peel(self.node_key) {
+            Ok(peeled) => peeled,
+            Err(PeelError::Malformed(code)) => return Some(onion.build_malformed(*code)),
+            // It has no expiry for a tag. `failure` depends only on the authenticated payload, so a
+            // replay gets the identical ciphertext.
+            Err(PeelError::Payload(failure)) => {
+                onions.keys.insert(htlc.id, key);
+                return Some(Instruction::Fail(failure.clone()));
+            }
+        };
+        let cltv_expiry = peeled.get_cltv_expiry();
+        if !is_expiry_logged(cltv_expiry, self.height, self.max_expiry_distance_blocks) {
+            return Some(onion.build_malformed(LOST_ONION_CODE));
+        }
+        let tag = OnionTag::new(&key, cltv_expiry);
+        if !self.replay_log.insert_tag(tag) {
+            return Some(onion.build_malformed(FailureCode::INVALID_ONION_HMAC));
+        }
+        onions.tags.push(PendingTag::new(htlc.id, tag));
+        onions.keys.insert(htlc.id, key);
+        refusal.or_else(|| match peeled {
+            PeeledOnion::Forward(payload, next) => {
+                Some(Instruction::Forward(*payload, next.clone()))
+            }
+            PeeledOnion::Final(payload) => {
+                let failure = find_final_failure(htlc, payload, self.height);
+                // No invoice of the node has metadata.
+                let payload = FinalPayload {
+                    metadata: None,
+                    ..*payload
+                };
+                onions.final_payloads.insert(htlc.id, payload);
+                failure.map(Instruction::Fail)
+            }
+        })
+    }
+}
+
 impl ChannelTask {
-    /// Restores the tags that the history may lack. No peer may be connected yet.
-    pub(super) fn restore_onion_tags(&self) {
-        for pending in &self.note.onions.tags {
+    /// Restores the tags that the history may lack, and drops the keys that an earlier process may have
+    /// used for a failure whose reason is lost. No peer may be connected yet.
+    pub(super) fn restore_onions(&mut self) {
+        let onions = &mut self.note.onions;
+        for pending in &onions.tags {
             self.node.replay_log.insert_tag(pending.tag);
+        }
+        for live in &get_channel(&self.state).htlcs {
+            let htlc_id = live.htlc.id;
+            if live.htlc.offerer == Side::Remote
+                && live.removal.is_some()
+                && !matches!(
+                    onions.instructions.get(&htlc_id),
+                    Some(Instruction::Fail(_))
+                )
+            {
+                onions.keys.remove(&htlc_id);
+            }
         }
     }
 
@@ -67,65 +142,23 @@ impl ChannelTask {
         for tag in self.note.onions.drop_unheld_htlcs(next_id) {
             self.node.replay_log.remove_tag(tag);
         }
-        for onion in onions {
-            let htlc_id = onion.htlc.id;
-            (self.note.onions.keys).insert(htlc_id, onion.packet.get_ephemeral_key());
-            if let Some(instruction) = self.read_onion(onion) {
-                self.note.onions.instructions.insert(htlc_id, instruction);
-            }
-        }
-    }
-
-    /// Returns `None` if the HTLC can pay an invoice.
-    fn read_onion(&mut self, onion: &IncomingOnion) -> Option<Instruction> {
-        let htlc = &onion.htlc;
-        if onion.is_blinded {
-            return Some(onion.build_malformed(FailureCode::INVALID_ONION_BLINDING));
-        }
-        let has_timed_out = self.has_admission_timed_out(htlc.id);
-        if (has_timed_out || self.node.step_load.is_congested())
-            && onion.peeled.get().is_none()
-            && !self.node.invoices.contains_hash(&htlc.payment_hash)
-        {
-            return Some(Instruction::Overloaded { has_timed_out });
-        }
-        let peeled = match onion.peel(&self.node) {
-            Ok(peeled) => peeled,
-            Err(PeelError::Malformed(code)) => return Some(onion.build_malformed(*code)),
-            Err(PeelError::Payload(failure)) => return Some(Instruction::Fail(failure.clone())),
+        let node = &self.node;
+        let reader = OnionReader {
+            node_key: &node.node_key,
+            replay_log: &node.replay_log,
+            height: self.get_height(),
+            max_expiry_distance_blocks: (node.client.get_settings().limits)
+                .max_expiry_distance_blocks,
         };
-        if !self.record_onion(onion, peeled.get_cltv_expiry()) {
-            // An encrypted failure would repeat the key stream of the first HTLC's.
-            return Some(onion.build_malformed(FailureCode::INVALID_ONION_HMAC));
+        for onion in onions {
+            let has_timed_out = self.has_admission_timed_out(onion.htlc.id);
+            let is_refused = (has_timed_out || node.step_load.is_congested())
+                && onion.peeled.get().is_none()
+                && !node.invoices.contains_hash(&onion.htlc.payment_hash);
+            let refusal = is_refused.then_some(Instruction::Overloaded { has_timed_out });
+            let instruction = reader.read_onion(onion, refusal, &mut self.note.onions);
+            (self.note.onions.instructions).extend(instruction.map(|entry| (onion.htlc.id, entry)));
         }
-        match peeled {
-            PeeledOnion::Forward(payload, next) => {
-                Some(Instruction::Forward(*payload, next.clone()))
-            }
-            PeeledOnion::Final(payload) => {
-                let failure = find_final_failure(htlc, payload, self.get_height());
-                // No invoice of the node has metadata.
-                let payload = FinalPayload {
-                    metadata: None,
-                    ..*payload
-                };
-                self.note.onions.final_payloads.insert(htlc.id, payload);
-                failure.map(Instruction::Fail)
-            }
-        }
-    }
-
-    /// Returns `false` if `onion` is a replay. One that no forward can use before `cltv_expiry` comes
-    /// nearer is not recorded.
-    fn record_onion(&mut self, onion: &IncomingOnion, cltv_expiry: u32) -> bool {
-        let max_distance = (self.node.client.get_settings().limits).max_expiry_distance_blocks;
-        if cltv_expiry.saturating_sub(self.get_height()) > max_distance {
-            return true;
-        }
-        let tag = OnionTag::new(&onion.packet.get_ephemeral_key(), cltv_expiry);
-        let is_new = self.node.replay_log.insert_tag(tag);
-        (self.note.onions.tags).extend(is_new.then(|| PendingTag::new(onion.htlc.id, tag)));
-        is_new
     }
 
     fn get_height(&self) -> u32 {
@@ -256,7 +289,6 @@ fn find_final_failure(htlc: &Htlc, payload: &FinalPayload, height: u32) -> Optio
         let code = FailureCode::FINAL_INCORRECT_HTLC_AMOUNT;
         Some(Failure::with_data(code, htlc.amount_msat.to_be_bytes()))
     } else {
-        // The replay log has dropped the onions that have expired.
         (payload.payment_data.is_none() || payload.cltv_expiry < height)
             .then(|| Failure::for_incorrect_payment(htlc.amount_msat, height))
     }
@@ -267,5 +299,77 @@ fn retain_keys<T>(map: &mut BTreeMap<u64, T>, is_kept: impl Fn(u64) -> bool) {
     map.retain(|&key, _| is_kept(key));
     if map.is_empty() {
         map.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEIGHT: u32 = 10_000;
+    const REFUSAL: Instruction = Instruction::Overloaded {
+        has_timed_out: true,
+    };
+
+    #[test]
+    fn overloaded_node_keeps_a_failure_key_only_for_a_new_authentic_onion() {
+        let node_key = NodeKey::from_secret(&[1; 32]).expect("the secret is a valid scalar");
+        let reader = OnionReader {
+            node_key: &node_key,
+            replay_log: &ReplayLog::default(),
+            height: HEIGHT,
+            max_expiry_distance_blocks: 1000,
+        };
+        let build_packet = |cltv_expiry| {
+            let payload = FinalPayload::new(1000, cltv_expiry, [2; 32], 1000);
+            let result = OnionPacket::build_direct(
+                &[3; 32],
+                &node_key.get_node_id().to_compressed(),
+                payload,
+                &[4; 32],
+            );
+            result.expect("the keys are valid").0
+        };
+        // Returns the code of `update_fail_malformed_htlc`, if the failure is not encrypted.
+        let refuse_packet = |packet: &OnionPacket| {
+            let onion = IncomingOnion {
+                htlc: Htlc {
+                    offerer: Side::Remote,
+                    id: 0,
+                    amount_msat: 1000,
+                    payment_hash: [4; 32],
+                    cltv_expiry: HEIGHT + 100,
+                },
+                packet: packet.clone(),
+                is_blinded: false,
+                peeled: OnceLock::new(),
+            };
+            let mut onions = Onions::default();
+            let code = match reader.read_onion(&onion, Some(REFUSAL), &mut onions) {
+                Some(Instruction::Malformed { code, .. }) => Some(code),
+                Some(REFUSAL) => None,
+                other => panic!("expected a refusal, got {other:?}"),
+            };
+            assert_eq!(onions.keys.is_empty(), code.is_some());
+            code
+        };
+        let invalid_hmac = Some(FailureCode::INVALID_ONION_HMAC);
+        let mut forged = *build_packet(HEIGHT + 100).as_bytes();
+        forged[700] ^= 1;
+        assert_eq!(
+            refuse_packet(&OnionPacket::from_bytes(&forged)),
+            invalid_hmac
+        );
+        for cltv_expiry in [HEIGHT - 144, HEIGHT + 100, HEIGHT + 2000] {
+            let packet = build_packet(cltv_expiry);
+            assert_eq!(refuse_packet(&packet), None);
+            assert_eq!(refuse_packet(&packet), invalid_hmac);
+        }
+        for cltv_expiry in [HEIGHT - 145, HEIGHT + 6000] {
+            assert_eq!(
+                refuse_packet(&build_packet(cltv_expiry)),
+                Some(LOST_ONION_CODE)
+            );
+        }
     }
 }

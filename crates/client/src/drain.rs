@@ -1,6 +1,7 @@
 //! Brings the node's log and the voters to one state with no unfinished step, before a rotation.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -31,15 +32,18 @@ impl Client {
         // The client would otherwise start steps of its own, which end budgets.
         self.shared.steps.gate.close_channel_steps();
         let voters = self.list_voters().difference(replaced);
-        let result = self.wait_until_drained(voters, timeout).await;
+        let result = self.wait_until_drained(voters, voters, timeout).await;
         self.shut_down().await;
         result.and_then(|(_, skipped_slots)| self.check_steps_finished(&skipped_slots))?;
         Ok(self.get_proposal_epoch()?.epoch)
     }
 
+    /// First reads the reports of `unread_voters`. A start reads only those of an update quorum, and
+    /// another voter can have a step that the log lacks.
     pub(crate) async fn wait_until_drained(
         &self,
         voters: VoterSet,
+        mut unread_voters: VoterSet,
         duration: Duration,
     ) -> Result<(Option<StepDriver>, SkippedSlots)> {
         let mut last_error = ClientError::from_unavailable(format_args!(
@@ -49,7 +53,7 @@ impl Client {
         let attempts = async {
             let mut skipped_slots = SkippedSlots::new();
             loop {
-                match self.try_drain(voters, &mut skipped_slots).await {
+                match (self.try_drain(voters, &mut unread_voters, &mut skipped_slots)).await {
                     Ok(table_driver) => return Ok((table_driver, skipped_slots)),
                     Err(error) => last_error = error,
                 }
@@ -65,12 +69,16 @@ impl Client {
     async fn try_drain(
         &self,
         voters: VoterSet,
+        unread_voters: &mut VoterSet,
         skipped_slots: &mut SkippedSlots,
     ) -> Result<Option<StepDriver>> {
         self.check_voters_ready(voters).await?;
         if !self.shared.recovered.is_cancelled() {
             self.check_availability()?;
         }
+        let reads = (mem::take(unread_voters).iter())
+            .map(async |voter| self.record_pending_steps(self.read_whole_report(voter).await));
+        join_all(reads).await;
         let mut slots = self.list_unfinished_slots();
         slots.retain(|slot| !skipped_slots.contains(slot));
         let attempts = slots.into_iter().map(async |slot| {

@@ -80,7 +80,7 @@ impl Client {
         })?;
         let voters = self.list_voters().difference(replaced);
         let remaining = duration.saturating_sub(started_at.elapsed());
-        self.wait_until_drained(voters, remaining).await?;
+        (self.wait_until_drained(voters, VoterSet::EMPTY, remaining)).await?;
         Ok(self.get_proposal_epoch()?.epoch)
     }
 

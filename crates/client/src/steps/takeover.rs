@@ -102,17 +102,19 @@ impl Client {
         }
     }
 
-    /// Keeps the steps of `reports` that the current node key has signed. One that too few voters have
-    /// to show in the promises is finished too, so that its locks end.
-    fn record_pending_steps(&self, reports: Vec<SlotReport>) {
+    /// Keeps the uncertified steps of `reports` that the current node key has signed. One that too few
+    /// voters have to show in the promises is finished too, so that its locks end.
+    pub(crate) fn record_pending_steps(&self, reports: Vec<SlotReport>) {
         let node_key = self.get_settings().node_key;
         let pending = reports.into_iter().flat_map(|report| report.pending);
         for signed in pending.filter(|signed| signed.signature.key == node_key) {
             let header = signed.step.header;
             let entry = self.shared.slots.get_or_insert_entry(header.slot);
-            let pending_steps = &mut entry.data.lock().pending_steps;
-            if pending_steps.iter().all(|step| step.header != header) {
-                pending_steps.push(signed.step.clone());
+            let mut data = entry.data.lock();
+            if header.sequence >= data.get_step_count()
+                && data.pending_steps.iter().all(|step| step.header != header)
+            {
+                data.pending_steps.push(signed.step.clone());
             }
         }
     }

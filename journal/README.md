@@ -118,6 +118,8 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Devices that stand by](standby-devices.md)
 - [What a round costs above its floor](round-latency.md)
 - [Sending a step while the log syncs it](overlapped-log.md)
+- [The rest of a step's overhead](step-overhead.md)
+- [Signing a forward beside the incoming revocation](early-offer.md)
 - [Waiting for the peer's messages, with merged steps](merged-step-latency.md)
 - [Bytes written](bytes-written.md)
 - [A voter's writes with many channels](value-log.md)
@@ -163,3 +165,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [A check of batch opening and onions](opening-and-onion-check.md)
 - [A check of invoices, routed payments and rebalancing](payments-check.md)
 - [A check of the batched and the vector curve arithmetic](curve-check.md)
+- [A check of the overlapped log and of admission](overlapped-log-check.md)

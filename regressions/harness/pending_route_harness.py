@@ -11,7 +11,7 @@ from node_actions import get_funding_spend
 from node_harness import poll_until
 from peer import build_addition
 from receipt_harness import read_files
-from wire_htlcs import process_messages, process_until_idle
+from wire_htlcs import expect_removal, process_messages, process_until_idle
 
 OTHER_VOTERS = [f"device{index}" for index in range(5)] + ["witness0"]
 AMOUNT_MSAT = 50_000_000
@@ -27,6 +27,8 @@ def leave_pending_route(cluster, incoming, outgoing, expiry):
     # A failed HTLC first, so that the node owns the channel's steps and has its next point.
     incoming.send_update(build_addition(1_000, expiry + 40))
     incoming.commit_updates()
+    # The channel is also idle between the step that commits the HTLC and the one that fails it.
+    expect_removal(incoming, 0, "fail")
     process_until_idle(incoming)
     incoming.add_forward(build_addition(AMOUNT_MSAT, expiry + 40), outgoing, AMOUNT_MSAT, expiry)
     for name in OTHER_VOTERS:

@@ -13,7 +13,7 @@ use crate::channel::{
 };
 use crate::cluster::{HEIGHT, TestCluster, wait_until};
 
-fn list_named_voters(client: &Client) -> Vec<u8> {
+pub fn list_named_voters(client: &Client) -> Vec<u8> {
     let voters = (0..).zip(client.get_health().voters);
     voters
         .filter(|(_, voter)| voter.fault_count > 0)

@@ -11,8 +11,9 @@ use lnquorum_client::{
 };
 use lnquorum_protocol::Operation;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::byzantine_voters::list_named_voters;
 use crate::channel::TestChannel;
 use crate::cluster::{TestCluster, wait_until};
 
@@ -63,8 +64,10 @@ async fn start_node(cluster: &TestCluster, records: MemoryLog) -> (Arc<FaultyLog
 }
 
 /// Returns a channel with the note of its state, whose log has just stalled.
-async fn start_with_stalled_log() -> (TestCluster, Arc<FaultyLog>, TestChannel) {
-    let cluster = TestCluster::new(2);
+async fn start_with_stalled_log(
+    witness_count: usize,
+) -> (TestCluster, Arc<FaultyLog>, TestChannel) {
+    let cluster = TestCluster::new(witness_count);
     let (log, client) = start_node(&cluster, MemoryLog::default()).await;
     let channel = TestChannel::open(&cluster, &client).await;
     channel.run_update().await;
@@ -93,7 +96,7 @@ fn count_locked_voters(cluster: &TestCluster, channel: &TestChannel) -> usize {
 #[tokio::test(start_paused = true)]
 async fn voters_vote_during_the_sync_but_nothing_gets_the_certificate() {
     for disk in [Disk::Working, Disk::Failed] {
-        let (cluster, log, channel) = start_with_stalled_log().await;
+        let (cluster, log, channel) = start_with_stalled_log(2).await;
         let sequence = channel.get_state().sequence;
         let mut submission = pin!(submit_update(&channel));
         assert!(timeout(STALL_DURATION, &mut submission).await.is_err());
@@ -114,7 +117,7 @@ async fn voters_vote_during_the_sync_but_nothing_gets_the_certificate() {
 
 #[tokio::test(start_paused = true)]
 async fn plain_submission_reaches_no_voter_before_its_sync() {
-    let (cluster, _log, channel) = start_with_stalled_log().await;
+    let (cluster, _log, channel) = start_with_stalled_log(2).await;
     let submission = channel.submit(vec![channel.build_hold()], None);
     assert!(timeout(STALL_DURATION, submission).await.is_err());
     assert_eq!(count_locked_voters(&cluster, &channel), 0);
@@ -122,7 +125,7 @@ async fn plain_submission_reaches_no_voter_before_its_sync() {
 
 #[tokio::test(start_paused = true)]
 async fn successor_finishes_an_unlogged_step_and_logs_its_next_one_first() {
-    let (cluster, log, mut channel) = start_with_stalled_log().await;
+    let (cluster, log, mut channel) = start_with_stalled_log(2).await;
     let parent = channel.get_state();
     assert!(
         timeout(STALL_DURATION, submit_update(&channel))
@@ -156,4 +159,50 @@ async fn successor_finishes_an_unlogged_step_and_logs_its_next_one_first() {
     assert_eq!(count_locked_voters(&cluster, &channel), 0);
     log.disk.send_replace(Disk::Working);
     submission.await.unwrap();
+}
+
+/// With witnesses, the successor first reaches neither voter 0 nor voter 1, and then only with them a quorum.
+#[tokio::test(start_paused = true)]
+async fn channel_continues_after_any_number_of_votes_on_an_unlogged_step() {
+    for (witness_count, vote_count) in [0, 2].into_iter().flat_map(|witness_count| {
+        (1..=5 + witness_count).map(move |vote_count| (witness_count, vote_count))
+    }) {
+        let (cluster, log, mut channel) = start_with_stalled_log(witness_count.into()).await;
+        let (voters, sequence) = (0..5 + witness_count, channel.get_state().sequence);
+        for voter in voters.clone() {
+            cluster.lock_host(voter).drops_proposals = voter >= vote_count;
+        }
+        let submission = channel.client.submit_with_deferred_check(StepRequest {
+            slot: channel.slot,
+            operations: vec![channel.build_hold()],
+            note: vec![0],
+            peer_nonce: None,
+        });
+        assert!(timeout(STALL_DURATION, submission).await.is_err());
+        for voter in voters.clone() {
+            let is_locked = !cluster.read_record(voter, channel.slot).pending.is_empty();
+            assert_eq!(is_locked, voter < vote_count);
+            let mut host = cluster.lock_host(voter);
+            (host.drops_proposals, host.drops_requests) = (false, voter < witness_count);
+        }
+
+        let (_log, client) = start_node(&cluster, log.records.take_snapshot()).await;
+        channel.client = client;
+        let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
+        let is_finished = vote_count > witness_count;
+        assert_eq!(resumed.state.sequence, sequence + u64::from(is_finished));
+        if is_finished {
+            channel.revoke_local().await.unwrap();
+        }
+        channel.run_update().await;
+        for voter in voters {
+            cluster.lock_host(voter).drops_requests = voter >= 5;
+            if voter < witness_count {
+                cluster.connect_node(&channel.client, voter);
+            }
+        }
+        sleep(STALL_DURATION).await;
+        channel.run_update().await;
+        assert_eq!(list_named_voters(&channel.client), [0u8; 0]);
+    }
 }

@@ -169,12 +169,12 @@ impl Checker {
         })
     }
 
-    /// Lists our commitments of `slot` of which a device has given a signature share.
     /// Returns the ledger's height when the peer's secret `number` of `slot` got its quorum.
     pub fn find_secret_height(&self, slot: Slot, number: u64) -> Option<u32> {
         self.slots.get(&slot)?.secret_heights.get(&number).copied()
     }
 
+    /// Lists our commitments of `slot` of which a device has given a signature share.
     pub fn list_signed_commitments(&self, slot: Slot) -> &[LocalCommitment] {
         (self.slots.get(&slot)).map_or(&[], |history| &history.signed_commitments)
     }

@@ -3,13 +3,14 @@
 use bitcoin::Transaction;
 use lnquorum_client::Client;
 use lnquorum_node::control::ChannelPhase;
-use lnquorum_protocol::{Request, Response, Slot};
+use lnquorum_protocol::Slot;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::link::LinkConditions;
 use lnquorum_testkit::peers::{HtlcChange, Resolution};
 
 use super::faults::PARTITIONED;
 use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_until};
+use super::quiescence::{find_pending_slot, wait_for_last_steps};
 
 fn has_output(transaction: &Transaction, value_sat: u64) -> bool {
     let mut outputs = transaction.output.iter();
@@ -45,23 +46,6 @@ async fn scenario_2_close_after_a_return_from_old_backups_broadcasts_the_latest_
     }
 }
 
-/// Returns the slot of a channel on which `voter` is locked on a step.
-async fn find_pending_slot(watchtower: &Client, voter: u8) -> Option<Slot> {
-    for record in watchtower.list_records().await.ok()? {
-        // The node also runs background steps, on slots without a channel.
-        if (record.certified.as_ref()).is_none_or(|certified| certified.state.channel.is_none()) {
-            continue;
-        }
-        let response = watchtower
-            .request(voter, Request::GetRecord(record.slot))
-            .await;
-        if matches!(response, Ok(Response::Record(report)) if !report.pending.is_empty()) {
-            return Some(record.slot);
-        }
-    }
-    None
-}
-
 /// Kills the node once the first `voter_count` voters, and no others, have recorded a step.
 /// Returns the payment behind the step, and its slot.
 async fn kill_node_during_vote(
@@ -69,16 +53,7 @@ async fn kill_node_during_vote(
     watchtower: &Client,
     voter_count: u8,
 ) -> (u64, Slot) {
-    wait_until("the last certificates", async || {
-        for voter in 0..7 {
-            find_pending_slot(watchtower, voter)
-                .await
-                .is_none()
-                .then_some(())?;
-        }
-        Some(())
-    })
-    .await;
+    wait_for_last_steps(watchtower).await;
     fixture.set_voter_links(voter_count.into()..7, PARTITIONED);
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;
     let mut slots = Vec::new();

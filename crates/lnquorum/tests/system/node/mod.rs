@@ -18,6 +18,7 @@ mod opening;
 pub mod outbound;
 mod payments;
 pub mod proxy;
+pub mod quiescence;
 pub mod raw_peer;
 mod receipts;
 mod reestablish;

@@ -16,6 +16,7 @@ use super::runbook::{COMPLETE_TEXT, RotationSteps, rotate_keys};
 use super::{restart_cluster, start_fixture};
 use crate::admin::{amend_settings, run_command};
 use crate::node::fixture::{Fixture, wait_until};
+use crate::node::quiescence::wait_for_last_steps;
 
 #[tokio::test]
 async fn voter_without_the_peer_secrets_seals_only_after_it_has_copied_them() {
@@ -75,7 +76,10 @@ async fn take_over_node(fixture: &mut Fixture) -> Client {
 async fn device_that_is_lost_during_a_table_step_is_replaced_without_witnesses() {
     let mut fixture = Fixture::start_with(|options| options.witness_count = Some(0), |_| {}).await;
     fixture.check_forwarding().await;
-    fixture.wait_until_both_idle(0).await;
+    // An unfinished step of a channel would need the lost device.
+    let watchtower = fixture.connect_watchtower().await;
+    wait_for_last_steps(&watchtower).await;
+    watchtower.shut_down().await;
     let client = take_over_node(&mut fixture).await;
     let slot = client.get_settings().limits.allowance_slot;
     let submit_step = async || {

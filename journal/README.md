@@ -164,5 +164,6 @@ Each entry records one decision, with the options and figures of its time. The [
 - [A check of light voters](light-voters-check.md)
 - [A check of batch opening and onions](opening-and-onion-check.md)
 - [A check of invoices, routed payments and rebalancing](payments-check.md)
+- [A check of the value log and the eviction](value-log-check.md)
 - [A check of the batched and the vector curve arithmetic](curve-check.md)
 - [A check of the overlapped log and of admission](overlapped-log-check.md)

@@ -80,3 +80,51 @@ The links now get a thread for every three cores, up to four. That was not measu
 With 25,000 channels and budgets, an overload cost the node 2.9 ms for each completed arrival, refusals included. No cost that grows with the channel count showed there.
 
 **What did not help.** Large pages and a later purge in mimalloc changed nothing (2,065 against 2,038). Four worker threads in the node and the peers took 1,598, but tripled the median latency on 16 cores. Whether the node alone gains from fewer is open.
+
+## A profile with onions
+
+The goal was 1.4 ms an arrival, for 4,000 a second on 8 vCPUs. It is **missed: no change below gained anything, and none was kept.**
+The workload had 5,000 channels and 1,000 arrivals/s, on 16 cores of a loaded machine, without LTO. The node took 1.7 to 2.5 ms, depending on the other load. The shares are `cpu-clock` samples of one saturated run each.
+
+| Share of the node's CPU, % | `htlc_sat = 30000` | Without it |
+|---|---|---|
+| secp256k1 | 16.6 | 24.3 |
+| kernel; 18 in a run that was not saturated | 15.5 | 13.2 |
+| allocation | 10.6 | 9.7 |
+| Tokio, locks and polling | 8.1 | 7.6 |
+| copies | 7.8 | 6.8 |
+| B-trees | 6.7 | 5.0 |
+| Ed25519 | 3.8 | 3.3 |
+| Borsh | 3.4 | 3.4 |
+| hashes | 1.6 | 1.5 |
+| the rest, in functions below 1% | 25.9 | 25.2 |
+
+Call graphs with budgets (3,030 samples) give the largest pieces:
+
+| Work | % | Why it stays |
+|---|---|---|
+| verifying our completed signatures | 8.6 | It is a check. A batch across channels would share its doublings, but makes steps wait for each other. |
+| verifying votes | 4.9 | It is a check, and already runs once for each batch. |
+| encoding requests | 4.2 | Each of seven links encodes the same step and certificate. Sharing the bytes needs a request type that carries them, and gains at most 3.6. |
+| opening locked outputs; the transition | 3.6; 3.5 | protocol |
+| the log's commits; the next point; the secret's check; the budgets' index | 2.7 to 2.9 each | protocol |
+| peeling; the verification nonce; parsing the peer's nonces | 1.8; 1.7; 1.4 | Each value is used once. |
+
+So reaching 1.4 ms from 2.0 takes 30%, while no single piece has more than 9%. That needs fewer steps or requests for a forward, or fewer allocations throughout.
+
+**No gain:** boxing the requests in a link's table of calls, together with reusing its frame buffer. Old and new ran at the same time.
+
+| Before and after | `htlc_sat = 30000` | Without it |
+|---|---|---|
+| copies and allocation on the links' threads, % | 6.3; 6.2 | 5.8; 5.5 |
+| the node's CPU over a device's | 1.33; 1.36 | 1.24; 1.24 |
+
+### The onions' writes
+
+A temporary build counted the notes' content in `backed_forwards.toml`, and a second run beside it logged its notes without onions. The node wrote 10.8 and 8.6 KB an arrival.
+
+Each step logs its whole note, so a 1,366-byte packet is written about 4.4 times: 2.4 times in the incoming channel until it is offered, and twice in the outgoing one until the peer acknowledges it.
+With the keys and tags that is about 1.8 KB an arrival. The rest of the 2.3 KB is presumably the store's frames and the table's copy of each last note.
+
+That explains **half** of the 4.4 KB rise on an idle machine. The other half was not reproduced here, and its cause is unknown.
+A record of its own for each packet would save about 1.2 KB, and needs a new kind of record in the log and in the standby's stream.

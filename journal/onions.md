@@ -68,5 +68,5 @@ Idle 32-core AMD EPYC, five alternating runs of `backed_forwards.toml`, `e5ce48f
 So a forward costs the node 80 µs, and a failed or refused one 127 to 160 µs. Peeling on another task was not timed by itself: it can hide at most those 80 µs for each HTLC of a commitment.
 
 The node's writes were underestimated: three copies of a packet would be 1 KB for an arrival, and the rise is 4.4 KB. Each step logs its whole note, so a packet is in at least two steps of each channel,
-and the store writes whole pages. The shares of those causes were not measured. One needless copy was in the step that fulfills the incoming HTLC. Dropping it saved only 1.5% (12.54 to 12.36 KB, one run with 300 channels).
+and the store writes whole pages. [A later count](node-bottlenecks.md#the-onions-writes) explains half of it. One needless copy was in the step that fulfills the incoming HTLC. Dropping it saved only 1.5% (12.54 to 12.36 KB, one run with 300 channels).
 A record of its own for each packet would write it once, but the standby's stream and the log's recovery would need a new kind of record.

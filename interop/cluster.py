@@ -284,15 +284,15 @@ class Cluster:
         for index in devices:
             self.run_command("approval", "approve", "--yes", "--dir", f"device{index}", path)
 
-    def approve_act(self, *act: object, devices: Iterable[int] = range(3)) -> Path:
+    def approve_admin_operation(self, *act: object, devices: Iterable[int] = range(3)) -> Path:
         """Returns a proposal file that the devices with the indexes `devices` have approved."""
         path = self.directory / f"{next(self.serial_numbers)}.proposal"
         self.run_command("approval", "propose", "--dir", self.proposer_name, "--output", path, *split_arguments(act))
         self.approve_proposal(path, devices)
         return path
 
-    def submit_act(self, *act: object) -> Path:
-        path = self.approve_act(*act)
+    def submit_admin_operation(self, *act: object) -> Path:
+        path = self.approve_admin_operation(*act)
         self.run_command("approval", "submit", "--dir", self.proposer_name, path)
         return path
 
@@ -316,7 +316,7 @@ class Cluster:
         return self.directory / file_name
 
     def amend_limits(self, *limits: str) -> None:
-        self.submit_act("limits", *limits)
+        self.submit_admin_operation("limits", *limits)
         self.settings_version += 1
         wait_until(
             lambda: all(voter["settings_version"] == self.settings_version for voter in self.get_status()["voters"]),

@@ -240,5 +240,7 @@ def withdraw_beside_gateway(cluster: Cluster) -> None:
     cluster.fund_script(cluster.call_gateway("GetInfo").wallet_script, 1_000_000)
     cluster.mine_blocks(3)
     address = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
-    approval = cluster.approve_act("withdrawal", "--address", address, "--amount-sat", 100_000, "--max-fee-sat", 5_000)
+    approval = cluster.approve_admin_operation(
+        "withdrawal", "--address", address, "--amount-sat", 100_000, "--max-fee-sat", 5_000
+    )
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)

@@ -11,7 +11,7 @@ from functools import partial
 from typing import Any
 
 from deployment import retry_until
-from operator_load import approve_act
+from operator_load import approve_admin_operation
 from session import Session, draw_amount_msat
 from sim_peers import FAIL, FULFILL, HOLD, Peers, derive_hash, derive_peer_id, format_recipient
 from wire_relay import WireRelay
@@ -151,7 +151,7 @@ class NodeLoad:
             self.held_payment_ids.add(payment_id)
         if is_approved:
             act = f"payment --payment-hash {payment_hash} --amount-msat {amount_msat}"
-            if not (path := approve_act(self.session, act)):
+            if not (path := approve_admin_operation(self.session, act)):
                 return
             arguments += f" --approval {path}"
         terms = {"payment_hash": payment_hash, "amount_msat": amount_msat, "is_approved": is_approved}

@@ -15,10 +15,10 @@ from options import THRESHOLD
 from session import Session
 
 
-def approve_act(session: Session, act: str) -> str | None:
+def approve_admin_operation(session: Session, act: str) -> str | None:
     """Returns the path of the approved proposal, or None if a fault has prevented that."""
     with suppress(CheckError):
-        return str(session.cluster.approve_act(act, devices=random.sample(range(len(DEVICES)), THRESHOLD)))
+        return str(session.cluster.approve_admin_operation(act, devices=random.sample(range(len(DEVICES)), THRESHOLD)))
     return None
 
 
@@ -38,7 +38,7 @@ class OperatorLoad:
             self.session.start_thread(self.repeat_rotations)
 
     def submit_amendment(self, act: str) -> bool:
-        path = approve_act(self.session, act)
+        path = approve_admin_operation(self.session, act)
         for _ in range(40 if path else 0):
             if self.session.run_command("amend", f"approval submit --dir operator {path}", act=act).status == 0:
                 return True
@@ -71,7 +71,9 @@ class OperatorLoad:
 
     def withdraw_funds(self) -> None:
         amount_sat = next(self.withdrawal_amounts_sat)
-        if path := approve_act(self.session, f"withdrawal --address {DESTINATION} --amount-sat {amount_sat}"):
+        if path := approve_admin_operation(
+            self.session, f"withdrawal --address {DESTINATION} --amount-sat {amount_sat}"
+        ):
             self.withdrawal_paths[amount_sat] = path
             for _ in range(random.choice([1, 2])):
                 self.run_withdrawal(amount_sat)

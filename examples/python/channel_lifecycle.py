@@ -122,7 +122,7 @@ class Node:
             funding_outpoint=funding,
             funding_sat=FUNDING_SAT,
             push_msat=PUSH_MSAT,
-            push_approval=self.sandbox.approve_act("push", "--slot", self.slot, "--amount-msat", PUSH_MSAT),
+            push_approval=self.sandbox.approve_admin_operation("push", "--slot", self.slot, "--amount-msat", PUSH_MSAT),
             feerate_per_kw=FEERATE_PER_KW,
             holder_config=CONFIG,
             counterparty_config=api.PartyConfig(

@@ -39,7 +39,7 @@ class Sandbox:
     peer_listener: socket.socket
     peer_control: socket.socket
 
-    def approve_act(self, *act: object) -> bytes:
+    def approve_admin_operation(self, *act: object) -> bytes:
         """Returns the content of a proposal file that three devices have approved."""
 
         def run_approval(command: str, device_index: int, *arguments: object) -> None:

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, TryStreamExt};
 use lnquorum_client::{Client, ClientOptions, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
-use lnquorum_ledger::{Follower, FollowerConfig, LedgerView};
-use lnquorum_node::{NodeRecords, PaymentStore, reencode_data_log_entry, reencode_note};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, LedgerView};
+use lnquorum_node::{NodeRecords, PaymentStore, reencode_data_log_entry, reencode_step_metadata};
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Allowance, Cluster, Request};
@@ -72,7 +72,7 @@ pub fn build_step_log_seeds() -> Vec<Vec<u8>> {
         let log = StoreLog::open(directory.path().join("client")).await;
         log.unwrap().load().try_concat().await.unwrap()
     });
-    // `CheckpointV3`, `StepV3` and `AnnotationV1`.
+    // `CheckpointV3`, `StepV3` and `ChannelMetadataV1`.
     for certified in &RECORDING.certified_states {
         seeds.push(borsh::to_vec(&(6u8, certified, None::<()>)).unwrap());
     }
@@ -85,14 +85,14 @@ pub fn build_step_log_seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-pub fn decode_note(bytes: &[u8]) -> Option<()> {
-    let encoded = reencode_note(bytes)?;
-    assert_eq!(reencode_note(&encoded), Some(encoded));
+pub fn decode_step_metadata(bytes: &[u8]) -> Option<()> {
+    let encoded = reencode_step_metadata(bytes)?;
+    assert_eq!(reencode_step_metadata(&encoded), Some(encoded));
     Some(())
 }
 
-pub fn build_note_seeds() -> Vec<Vec<u8>> {
-    // An empty note, and one with a history entry.
+pub fn build_step_metadata_seeds() -> Vec<Vec<u8>> {
+    // Empty step metadata, and metadata with a history entry.
     vec![
         [&[1][..], &[0; 10]].concat(),
         [&[2][..], &[0; 10], &[1, 0, 0, 0], &[0; 30]].concat(),
@@ -161,24 +161,24 @@ pub fn load_ledger_index(bytes: &[u8]) -> Option<()> {
     let manifest = ManifestFile::load(Path::new(&path)).unwrap();
     let cluster = Cluster::new(manifest.to_manifest().unwrap()).unwrap();
     let directory = TempDir::new().unwrap();
-    let config =
-        FollowerConfig::for_accounts(&cluster, &Account::ALL).with_data_directory(directory.path());
+    let config = ChainTrackerConfig::for_accounts(&cluster, &Account::ALL)
+        .with_data_directory(directory.path());
     let path = config.index_path.as_ref().unwrap();
     write_snapshot(path, SNAPSHOT_VERSION, &RawBytes(bytes.into())).unwrap();
     run_future(async {
-        let follower = Follower::start(build_client(&[]), config.clone());
-        let mut outpoints = follower.list_spent_outpoints();
+        let chain_tracker = ChainTracker::start(build_client(&[]), config.clone());
+        let mut outpoints = chain_tracker.list_spent_outpoints();
         for script in &config.wallet_scripts {
-            let outputs = follower.list_wallet_outputs(script);
+            let outputs = chain_tracker.list_wallet_outputs(script);
             outpoints.extend(outputs.into_iter().map(|(outpoint, _)| outpoint));
         }
         for outpoint in &outpoints {
-            follower.get_unspent_output(outpoint).into_found();
-            follower.get_spend(outpoint).into_found();
-            follower.unwatch_outpoint(outpoint);
+            chain_tracker.get_unspent_output(outpoint).into_found();
+            chain_tracker.get_spend(outpoint).into_found();
+            chain_tracker.unwatch_outpoint(outpoint);
         }
-        follower.get_progress();
-        follower.store_index().await.unwrap();
+        chain_tracker.get_progress();
+        chain_tracker.store_index().await.unwrap();
         (!outpoints.is_empty()).then_some(())
     })
 }
@@ -196,10 +196,10 @@ pub fn load_fee_budget(bytes: &[u8]) -> Option<()> {
     write_snapshot(&path, SNAPSHOT_VERSION, &RawBytes(bytes.into())).unwrap();
     run_future(async {
         let client = start_client(MemoryLog::default()).await.unwrap();
-        let follower = Follower::start(build_client(&[]), FollowerConfig::default());
+        let chain_tracker = ChainTracker::start(build_client(&[]), ChainTrackerConfig::default());
         let poll_interval = Duration::from_secs(1);
         // The first poll loads the file, and deletes it if it does not decode.
-        run_watchtower(client, follower, poll_interval, Some(directory.path())).now_or_never();
+        run_watchtower(client, chain_tracker, poll_interval, Some(directory.path())).now_or_never();
     });
     path.exists().then_some(())
 }

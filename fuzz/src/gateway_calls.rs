@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use lnquorum_client::{Client, ClientOptions, MemoryLog, StepRequest};
 use lnquorum_gateway::proto::signer_server::Signer;
 use lnquorum_gateway::start_service;
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient, RpcError, RpcTransport};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Operation, Request as VoterRequest, Slot, VoterIndex, WatchtowerPass};
 use lnquorum_testkit::ledger::Ledger;
@@ -22,10 +22,10 @@ use tonic::{Code, Request, Status};
 
 use crate::gateway_seeds::{GatewayRecording, record_gateway_state};
 
-/// The index that logs its bytes as the note of [`NOTE_SLOT`], which the next call decodes.
-pub const STORE_NOTE: u8 = 0;
+/// The index that logs its bytes as the step metadata of [`STEP_METADATA_SLOT`], which the next call decodes.
+pub const STORE_STEP_METADATA: u8 = 0;
 pub const FOLLOW_EVENTS: u8 = 1;
-pub const NOTE_SLOT: Slot = 1;
+pub const STEP_METADATA_SLOT: Slot = 1;
 /// In virtual time. A call can wait for blocks, which never come.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CALL_COUNT: usize = 4;
@@ -89,10 +89,10 @@ impl Gateway {
             let cluster = &RECORDING.cluster;
             let client = start_client(cluster).await;
             let rpc = RpcClient::with_transport(Arc::new(ReadOnlyLedger(cluster.ledger.clone())));
-            let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-            let follower = Follower::start(rpc, config);
-            follower.wait_until_synced().await;
-            let service = Arc::new(start_service(client.clone(), follower).await);
+            let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+            let chain_tracker = ChainTracker::start(rpc, config);
+            chain_tracker.wait_until_synced().await;
+            let service = Arc::new(start_service(client.clone(), chain_tracker).await);
             let make_call: CallFunction = Box::new(move |index, bytes| {
                 let (service, client) = (service.clone(), client.clone());
                 Box::pin(async move {
@@ -186,11 +186,11 @@ async fn dispatch_call(
     bytes: &[u8],
 ) -> CallResult {
     match index {
-        STORE_NOTE => {
+        STORE_STEP_METADATA => {
             let request = StepRequest {
-                slot: NOTE_SLOT,
-                operations: vec![Operation::RaiseTicketFloor(1)],
-                note: bytes.into(),
+                slot: STEP_METADATA_SLOT,
+                operations: vec![Operation::RaiseOfferIdFloor(1)],
+                step_metadata: bytes.into(),
                 peer_nonce: None,
             };
             let result = client.submit(request).await;

@@ -4,7 +4,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_crypto::Point;
-use lnquorum_protocol::{Act, Operation, Payment, Slot};
+use lnquorum_protocol::{AdminOperation, Operation, Payment, Slot};
 use lnquorum_setup::ProposalFile;
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add,
@@ -13,11 +13,13 @@ use lnquorum_testkit::script::{
 use prost::Message;
 use tempfile::TempDir;
 
-use crate::gateway_calls::{CallList, FOLLOW_EVENTS, Method, NOTE_SLOT, RECORDING, STORE_NOTE};
+use crate::gateway_calls::{
+    CallList, FOLLOW_EVENTS, Method, RECORDING, STEP_METADATA_SLOT, STORE_STEP_METADATA,
+};
 use lnquorum_gateway::proto::{self, route_change, update};
 
 /// It has one irrevocable incoming HTLC, and the peer owes a revocation.
-const BUSY_SLOT: Slot = NOTE_SLOT;
+const BUSY_SLOT: Slot = STEP_METADATA_SLOT;
 const IDLE_SLOT: Slot = 2;
 /// It has no channel.
 const RESERVED_SLOT: Slot = 3;
@@ -48,13 +50,13 @@ pub fn record_gateway_state() -> GatewayRecording {
     cluster.ledger.mine(3);
     let build_updates = |id| vec![build_add(id, HTLC_MSAT, 400, ())];
     busy.receive_updates(node, build_updates(0)).unwrap();
-    busy.hold_local(node, build_updates(1)).unwrap();
+    busy.store_local_commitment(node, build_updates(1)).unwrap();
     busy.revoke_local(node).unwrap();
     busy.sign_remote(node, Vec::new()).unwrap();
 
     let point = busy.peer.derive_point(0);
     let mut parsing_calls = build_opening_calls(point, wallet_outpoint);
-    parsing_calls.extend(build_route_calls(&cluster.keys, point));
+    parsing_calls.extend(build_circuit_calls(&cluster.keys, point));
     GatewayRecording {
         valid_lists: build_valid_lists(node, &mut busy, &mut idle),
         parsing_calls,
@@ -136,11 +138,14 @@ fn build_valid_lists(
         [BUSY_SLOT, IDLE_SLOT].map(|slot| proto::ChannelRequest { slot });
     let request_id = vec![1];
     // The version, and the digest of one call.
-    let note = [&[STORE_NOTE, 0x81, 1, 0, 0, 0, 2][..], &[0; 32]].concat();
+    let step_metadata = [&[STORE_STEP_METADATA, 0x81, 1, 0, 0, 0, 2][..], &[0; 32]].concat();
     let cursor = vec![0; 24];
     let events = proto::FollowEventsRequest { cursor }.encode_to_vec();
     vec![
-        vec![note, encode_call(Method::get_channel, busy_request)],
+        vec![
+            step_metadata,
+            encode_call(Method::get_channel, busy_request),
+        ],
         vec![
             encode_call(Method::force_close, idle_request),
             [vec![FOLLOW_EVENTS], events].concat(),
@@ -182,11 +187,11 @@ fn build_validation(
     channel: &mut ScriptedChannel,
 ) -> proto::ValidateHolderCommitmentRequest {
     let hold = channel.build_hold(node, vec![build_add(0, HTLC_MSAT, 400, ())]);
-    let Ok(Operation::HoldLocal {
+    let Ok(Operation::StoreLocalCommitment {
         number, signatures, ..
     }) = hold
     else {
-        panic!("expected HoldLocal");
+        panic!("expected StoreLocalCommitment");
     };
     proto::ValidateHolderCommitmentRequest {
         slot: channel.slot,
@@ -278,9 +283,9 @@ fn build_opening_calls(point: Point, wallet_outpoint: OutPoint) -> Vec<Vec<u8>> 
     ]
 }
 
-fn build_route_calls(keys: &ClusterKeys, point: Point) -> Vec<Vec<u8>> {
+fn build_circuit_calls(keys: &ClusterKeys, point: Point) -> Vec<Vec<u8>> {
     let point = point.to_compressed();
-    let route = proto::Route {
+    let circuit = proto::Route {
         slot: IDLE_SLOT,
         ticket: 0,
         amount_msat: HTLC_MSAT,
@@ -292,7 +297,7 @@ fn build_route_calls(keys: &ClusterKeys, point: Point) -> Vec<Vec<u8>> {
     };
     let route_htlc = proto::RouteHtlc {
         htlc_id: 0,
-        route: Some(route),
+        route: Some(circuit),
     };
     let changes = [
         route_change::Kind::RouteHtlc(route_htlc),
@@ -327,16 +332,16 @@ fn build_route_calls(keys: &ClusterKeys, point: Point) -> Vec<Vec<u8>> {
         encode_call(Method::sign_counterparty_commitment, request)
     }));
     let payment_hash = compute_payment_hash(&build_preimage(0));
-    let act = Act::Pay(Payment {
+    let admin_operation = AdminOperation::Pay(Payment {
         payment_hash,
         amount_msat: HTLC_MSAT,
         fee_limit_msat: 0,
     });
-    let approval = build_approval_file(keys, act);
+    let approval = build_approval_file(keys, admin_operation);
     let kinds = [
         proto::update_payment_request::Kind::Approval(approval.clone()),
-        proto::update_payment_request::Kind::AddPart(route),
-        proto::update_payment_request::Kind::RemovePart(route),
+        proto::update_payment_request::Kind::AddPart(circuit),
+        proto::update_payment_request::Kind::RemovePart(circuit),
         proto::update_payment_request::Kind::RemovePayment(true),
     ];
     calls.extend(kinds.map(|kind| {
@@ -365,8 +370,8 @@ fn build_route_calls(keys: &ClusterKeys, point: Point) -> Vec<Vec<u8>> {
     calls
 }
 
-fn build_approval_file(keys: &ClusterKeys, act: Act) -> Vec<u8> {
-    let approval = keys.approve_act(act, ClusterKeys::NOW_S + 3600);
+fn build_approval_file(keys: &ClusterKeys, admin_operation: AdminOperation) -> Vec<u8> {
+    let approval = keys.approve_admin_operation(admin_operation, ClusterKeys::NOW_S + 3600);
     let mut file = ProposalFile::new(&keys.cluster, approval.proposal.clone(), Vec::new()).unwrap();
     file.approval = approval;
     let directory = TempDir::new().unwrap();

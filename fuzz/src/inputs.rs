@@ -94,8 +94,8 @@ const STORED_FORMATS: [StoredFormat; 14] = [
     ),
     (private_files::load_file, private_files::build_seeds),
     (
-        coordinator_files::decode_note,
-        coordinator_files::build_note_seeds,
+        coordinator_files::decode_step_metadata,
+        coordinator_files::build_step_metadata_seeds,
     ),
     (accounting_rows::read_page, accounting_rows::build_seeds),
     (peer_transport::run_session, peer_transport::build_seeds),

@@ -7,11 +7,11 @@ use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::constants::genesis_block;
 use bitcoin::{Network, OutPoint};
 use futures::future::BoxFuture;
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient, RpcError, RpcTransport};
 use serde_json::json;
 use tokio::task::yield_now;
 
-const FOLLOWER_POLL_COUNT: usize = 32;
+const CHAIN_TRACKER_POLL_COUNT: usize = 32;
 
 #[derive(Debug)]
 struct FixedResponse(Vec<u8>);
@@ -48,18 +48,18 @@ pub async fn call_methods(response: &[u8]) {
     let _ = rpc.send_transaction(transaction).await;
     let _ = rpc.submit_package(&[transaction]).await;
     let _ = rpc.estimate_feerate(6).await;
-    let config = FollowerConfig {
+    let config = ChainTrackerConfig {
         wallet_scripts: vec![vec![0x51].into()],
-        ..FollowerConfig::default()
+        ..ChainTrackerConfig::default()
     };
     let _ = rpc.find_unspent_outputs(&config.wallet_scripts).await;
 
-    // The follower calls the remaining methods, and computes with the results.
-    let follower = Follower::start(rpc, config);
-    for _ in 0..FOLLOWER_POLL_COUNT {
+    // The chain tracker calls the remaining methods, and computes with the results.
+    let chain_tracker = ChainTracker::start(rpc, config);
+    for _ in 0..CHAIN_TRACKER_POLL_COUNT {
         yield_now().await;
     }
-    follower.get_progress();
+    chain_tracker.get_progress();
 }
 
 /// Returns responses that together have every field that the client reads, alone and in a batch.

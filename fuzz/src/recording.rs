@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 use lnquorum_crypto::PointId;
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest};
 use lnquorum_protocol::{
-    AllowanceUpdate, Backing, BallotProposal, CertifiedState, Epoch, HtlcPreimage, Operation,
-    ProposalEpoch, ReportRequest, Request, Response, Route, Slot, SlotState, Source, Step,
-    Transition, Update, VoterIndex, WatchtowerPass,
+    AllowanceUpdate, Backing, BallotProposal, CertifiedState, Epoch, HtlcPreimage, IncomingHtlcId,
+    Operation, PaymentCircuit, ProposalEpoch, ReportRequest, Request, Response, Slot, SlotState,
+    Step, Transition, Update, VoterIndex, WatchtowerPass,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, VoterLinks,
@@ -81,15 +81,21 @@ fn open_and_forward(
                 vec![build_add(id, AMOUNTS_MSAT[id as usize], 400, ())],
             )
             .unwrap();
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot,
-            ticket: id,
+            offer_id: id,
             amount_msat: AMOUNTS_MSAT[id as usize],
             cltv_expiry: 300,
         };
-        node.submit(slot, vec![Operation::RouteHtlc { htlc_id: id, route }])
-            .unwrap();
-        let backing = Backing::Forward(Source { slot, htlc_id: id });
+        node.submit(
+            slot,
+            vec![Operation::RouteHtlc {
+                htlc_id: id,
+                circuit,
+            }],
+        )
+        .unwrap();
+        let backing = Backing::Forward(IncomingHtlcId { slot, htlc_id: id });
         channel
             .send_updates(
                 node,
@@ -146,7 +152,7 @@ fn send_queries(node: &mut Coordinator) {
         },
         Request::RecordPaymentPreimage {
             preimage: build_preimage(1),
-            parts: vec![lnquorum_protocol::Source { slot, htlc_id: 1 }],
+            parts: vec![lnquorum_protocol::IncomingHtlcId { slot, htlc_id: 1 }],
         },
         Request::GetPreimages(vec![slot]),
         Request::RecordWatchtowerPass(WatchtowerPass {
@@ -174,7 +180,7 @@ fn send_queries(node: &mut Coordinator) {
         Request::GetWithdrawals,
         Request::SetActivation(true),
         Request::CheckRelease {
-            source: lnquorum_protocol::Source { slot, htlc_id: 0 },
+            incoming_htlc_id: lnquorum_protocol::IncomingHtlcId { slot, htlc_id: 0 },
             evidence: lnquorum_protocol::Evidence::Certified,
         },
         Request::History(HistoryRequest::ReadRange { slot, range }),

@@ -61,7 +61,7 @@ def check_forward(
         double_fee_outputs(cluster)
         cluster.amend_limits(f"max_unbudgeted_sat={RESERVE_SAT}")
         directory = cluster.node_directory
-        approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+        approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
         cluster.run_command("wallet", "withdraw", "--dir", directory, "--approval", approval)
         address = cluster.run_command("wallet", "address", "--dir", directory, "--fee-reserve")
         for _ in range(output_count):

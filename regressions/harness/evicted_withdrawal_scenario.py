@@ -8,7 +8,7 @@ def check_second_withdrawal(cluster: Deployment, next_node_name: str, is_evicted
     """Requires that the first withdrawal pays, although `next_node_name` starts after its eviction."""
 
     def run_withdrawal(amount_sat: int) -> tuple[int, str]:
-        path = cluster.approve_act(f"withdrawal --address {DESTINATION} --amount-sat {amount_sat}")
+        path = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --amount-sat {amount_sat}")
         result = cluster.run_logged(f"wallet withdraw --dir {cluster.node_name} --approval {path}")
         return result.status, result.stdout.strip()
 

@@ -48,7 +48,7 @@ class Fixture:
             self.cluster.set_link("node", name, mode)
 
     def amend_max_feerate(self, feerate_per_kw):
-        self.cluster.submit_act(f"limits max_feerate_per_kw={feerate_per_kw}")
+        self.cluster.submit_admin_operation(f"limits max_feerate_per_kw={feerate_per_kw}")
 
     def obtain_refusal(self, is_in_flight):
         """Lowers the limit during an outage. If `is_in_flight`, two voters have voted for the step before."""

@@ -15,7 +15,7 @@ def build_terms(preimage):
 
 
 def approve_payment(cluster, preimage, *options):
-    return cluster.approve_act("payment", *build_terms(preimage), *options)
+    return cluster.approve_admin_operation("payment", *build_terms(preimage), *options)
 
 
 def start_payment(channel, preimage, *options):

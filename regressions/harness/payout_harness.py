@@ -38,7 +38,7 @@ class Payer:
         return status, text
 
     def approve_payment(self, payment_id, amount_sat):
-        return self.cluster.approve_act(
+        return self.cluster.approve_admin_operation(
             f"payment --payment-hash {derive_hash(payment_id)} --amount-msat {amount_sat * 1000}"
         )
 

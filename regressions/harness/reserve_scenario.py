@@ -85,7 +85,7 @@ def list_unclaimed_amounts(cluster, forwards, feerates, funding_sat=1_000_000, f
     if len(forwards) > 20:
         double_fee_outputs(cluster)
     cluster.start_node()
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     for _ in range(output_count):
         cluster.fund_script(cluster.get_account_script("--fee-reserve"), RESERVE_SAT // output_count)

@@ -14,7 +14,7 @@ def set_feerates(cluster, estimate, mining=None):
 
 def start_maintenance(cluster):
     """Raises `fee_reserve_sat` by 2,000,000, and returns the txid of the watchtower's unconfirmed maintenance."""
-    approval = cluster.approve_act("limits fee_reserve_sat=12000000")
+    approval = cluster.approve_admin_operation("limits fee_reserve_sat=12000000")
     cluster.run_command(f"approval submit --dir device0 {approval}")
     for _ in range(5):
         if retry_until(lambda: cluster.call_ledger("getrawmempool"), 20):

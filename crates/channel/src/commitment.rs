@@ -359,16 +359,17 @@ impl ChannelContext {
     fn add_anchors(&self, planned: &mut Vec<PlannedOutput>, owner: Side, keys: &CommitmentKeys) {
         let values = planned.iter().map(|planned| planned.output.value.to_sat());
         let unassigned_sat = values.fold(self.parameters().funding_sat, u64::saturating_sub);
-        let [owner_has_stake, counterparty_has_stake] = [OutputKind::ToRemote, OutputKind::ToLocal]
-            .map(|other_balance| planned.iter().any(|planned| planned.kind != other_balance));
-        let has_stake = |side| match side == owner {
-            true => owner_has_stake,
-            false => counterparty_has_stake,
+        let [owner_has_value_at_risk, counterparty_has_value_at_risk] =
+            [OutputKind::ToRemote, OutputKind::ToLocal]
+                .map(|other_balance| planned.iter().any(|planned| planned.kind != other_balance));
+        let has_value_at_risk = |side| match side == owner {
+            true => owner_has_value_at_risk,
+            false => counterparty_has_value_at_risk,
         };
         let anchors = self
             .parameters()
             .format
-            .list_anchors(unassigned_sat, has_stake);
+            .list_anchors(unassigned_sat, has_value_at_risk);
         for (amount_sat, side) in anchors {
             planned.push(match side {
                 None => {

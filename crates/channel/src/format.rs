@@ -109,15 +109,15 @@ impl CommitmentFormat {
     }
 
     /// Lists the amount of each anchor of a commitment, and the side whose key it has. `unassigned_sat`
-    /// is in no other output, and `has_stake` tells whether a side has a balance or an HTLC to claim.
+    /// is in no other output, and `has_value_at_risk` tells whether a side has a balance or an HTLC to claim.
     pub(crate) fn list_anchors(
         self,
         unassigned_sat: u64,
-        has_stake: impl Fn(Side) -> bool,
+        has_value_at_risk: impl Fn(Side) -> bool,
     ) -> impl Iterator<Item = (u64, Option<Side>)> {
         let anchors = match self {
             Self::Anchors => [Side::Local, Side::Remote]
-                .map(|side| has_stake(side).then_some((ANCHOR_SAT, Some(side)))),
+                .map(|side| has_value_at_risk(side).then_some((ANCHOR_SAT, Some(side)))),
             Self::ZeroFee => [
                 Some((unassigned_sat.min(MAX_SHARED_ANCHOR_SAT), None)),
                 None,

@@ -1,4 +1,4 @@
-//! Approved acts: the versions of the settings, and the recovery plan.
+//! Approved admin operations: the versions of the settings, and the recovery plan.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,9 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
-    Act, Approval, Attested, Cluster, Missing, PAYMENT_SLOT, RecoveryPlan, Report, ReportRequest,
-    Request, Response, Rule, Settings, Violation, VoterIndex, VoterStatus, find_node_key_version,
-    find_replacement_amendments, list_recorded_amendments,
+    AdminOperation, Approval, Attested, Cluster, Missing, PAYMENT_SLOT, RecoveryPlan, Report,
+    ReportRequest, Request, Response, Rule, Settings, Violation, VoterIndex, VoterStatus,
+    find_node_key_version, find_replacement_amendments, list_recorded_amendments,
 };
 use tokio::time::Instant;
 
@@ -87,7 +87,7 @@ impl Approvals {
             .push((latest.version, latest.node_key));
         self.versions.truncate(1);
         for approval in &amendments {
-            if let Act::Amend(settings) = &approval.proposal.act {
+            if let AdminOperation::Amend(settings) = &approval.proposal.admin_operation {
                 self.versions.push(Arc::new(settings.clone()));
             }
         }
@@ -123,12 +123,12 @@ impl Client {
     }
 
     /// Submits an amendment, a freeze or a recovery plan, and returns how many voters recorded it.
-    /// An amendment needs a close quorum, and the other acts the K devices that they name.
+    /// An amendment needs a close quorum, and the other admin operations the K devices that they name.
     pub async fn submit_approval(&self, approval: Arc<Approval>) -> Result<usize> {
         let signer_count = self.get_signer_count();
         let (voters, required_count) = match approval.verify_with_any_roster(self.cluster())? {
-            Act::Freeze(freeze) => (freeze.devices.into(), signer_count),
-            Act::Recover(plan) => (plan.devices.into(), signer_count),
+            AdminOperation::Freeze(freeze) => (freeze.devices.into(), signer_count),
+            AdminOperation::Recover(plan) => (plan.devices.into(), signer_count),
             _ => (self.list_voters(), self.cluster().quorums().close),
         };
         let voters: VoterSet = voters
@@ -169,7 +169,9 @@ impl Client {
     ) -> Result<Option<Settings>> {
         let mut latest = None;
         for approval in amendments {
-            if let Act::Amend(settings) = approval.verify_with_any_roster(self.cluster())? {
+            if let AdminOperation::Amend(settings) =
+                approval.verify_with_any_roster(self.cluster())?
+            {
                 self.apply_approval(approval);
                 latest = Some(settings);
             }
@@ -188,7 +190,9 @@ impl Client {
         let (mut last_version, mut relayed) = (version, Vec::new());
         for approval in amendments {
             let settings = match approval.verify_with_any_roster(self.cluster()) {
-                Ok(Act::Amend(settings)) if settings.version == last_version + 1 => settings,
+                Ok(AdminOperation::Amend(settings)) if settings.version == last_version + 1 => {
+                    settings
+                }
                 Ok(_) => continue,
                 Err(refusal) => {
                     self.report_fault(voter, format_args!("invalid amendment: {refusal}"));
@@ -319,15 +323,17 @@ impl Client {
     /// `approval` is verified.
     fn apply_approval(&self, approval: &Arc<Approval>) {
         let mut approvals = self.shared.approvals.write();
-        match &approval.proposal.act {
-            Act::Amend(settings) if settings.version as usize == approvals.versions.len() => {
+        match &approval.proposal.admin_operation {
+            AdminOperation::Amend(settings)
+                if settings.version as usize == approvals.versions.len() =>
+            {
                 (approvals.unconfirmed_node_keys)
                     .retain(|entry| *entry != (settings.version, settings.node_key));
                 approvals.versions.push(Arc::new(settings.clone()));
                 approvals.amendments.push(approval.clone());
             }
-            Act::Freeze(freeze) => approvals.recovery_key = Some(freeze.coordinator_key),
-            Act::Recover(plan) => approvals.recovery_plan = Some(Arc::new(plan.clone())),
+            AdminOperation::Freeze(freeze) => approvals.recovery_key = Some(freeze.coordinator_key),
+            AdminOperation::Recover(plan) => approvals.recovery_plan = Some(Arc::new(plan.clone())),
             _ => {}
         }
     }

@@ -13,8 +13,8 @@ pub enum RefusalScope {
     Outage,
     /// Those beyond a limit of the node or the cluster.
     Limit,
-    /// Only those with the same route. The operator has nothing to repair.
-    Route,
+    /// Only those with the same circuit. The operator has nothing to repair.
+    PaymentCircuit,
 }
 
 macro_rules! define_refusals {
@@ -46,7 +46,7 @@ macro_rules! define_refusals {
                 match self { $(Self::$variant => RefusalScope::$scope,)* }
             }
 
-            /// Returns what the operator should do. It is empty in [`RefusalScope::Route`].
+            /// Returns what the operator should do. It is empty in [`RefusalScope::PaymentCircuit`].
             pub fn get_remedy(self) -> &'static str {
                 match self { $(Self::$variant => $remedy,)* }
             }
@@ -91,18 +91,18 @@ define_refusals! {
     Policy = "policy", Limit,
         "a policy rule rejects the forward",
         "read the rule in the node's debug log, or in the gateway's error";
-    InvalidPacket = "invalid_packet", Route, "the routing packet is malformed", "";
-    Uncovered = "uncovered", Route,
+    InvalidPacket = "invalid_packet", PaymentCircuit, "the routing packet is malformed", "";
+    Uncovered = "uncovered", PaymentCircuit,
         "the incoming HTLC does not cover the amount or the expiry gap", "";
-    InvalidExpiry = "invalid_expiry", Route, "cltv_expiry is too near or too far", "";
-    IncomingClosing = "incoming_closing", Route, "the incoming channel is shutting down", "";
-    UnknownChannel = "unknown_channel", Route, "the outgoing channel is unknown", "";
-    ChannelNotReady = "channel_not_ready", Route, "one of the two channels is not ready", "";
-    PeerOffline = "peer_offline", Route, "the outgoing peer is offline", "";
-    TooManyRoutes = "too_many_routes", Route, "the outgoing channel has too many routes", "";
-    OfferCancelled = "offer_cancelled", Route,
+    InvalidExpiry = "invalid_expiry", PaymentCircuit, "cltv_expiry is too near or too far", "";
+    IncomingClosing = "incoming_closing", PaymentCircuit, "the incoming channel is shutting down", "";
+    UnknownChannel = "unknown_channel", PaymentCircuit, "the outgoing channel is unknown", "";
+    ChannelNotReady = "channel_not_ready", PaymentCircuit, "one of the two channels is not ready", "";
+    PeerOffline = "peer_offline", PaymentCircuit, "the outgoing peer is offline", "";
+    TooManyCircuits = "too_many_routes", PaymentCircuit, "the outgoing channel has too many routes", "";
+    OfferCancelled = "offer_cancelled", PaymentCircuit,
         "the outgoing channel cannot offer the HTLC in time, or within its balance and limits", "";
-    FeeInsufficient = "fee_insufficient", Route,
+    FeeInsufficient = "fee_insufficient", PaymentCircuit,
         "the forward pays less than the routing fee of the outgoing channel", "";
     UnreservedAllowanceSlot = "unreserved_allowance_slot", Outage,
         "allowance_slot is not a reserved slot",

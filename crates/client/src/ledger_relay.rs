@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, join3};
 use futures::stream::FuturesUnordered;
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_protocol::chain_sync::{
     BlockDemand, BlockId, CertifiedEntry, EntryQuery, LedgerNeeds, LedgerRequest, LedgerResponse,
     MAX_ENTRY_COUNT, TARGET_PAYLOAD_BYTES,
@@ -30,13 +30,13 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 const OWN_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Serves the voters' ledger views from `follower` until the future is dropped. Light voters
+    /// Serves the voters' ledger views from `chain_tracker` until the future is dropped. Light voters
     /// take blocks only from a watchtower or a recovery.
-    pub async fn supply_ledger_views(&self, follower: &Follower) -> Infallible {
+    pub async fn supply_ledger_views(&self, chain_tracker: &ChainTracker) -> Infallible {
         (self.shared.activation.is_block_source).store(true, Ordering::Relaxed);
         let supply_voter = |voter| {
             join3(
-                self.relay_blocks(voter, follower),
+                self.relay_blocks(voter, chain_tracker),
                 self.relay_heights(voter),
                 self.relay_entries(voter),
             )
@@ -45,14 +45,18 @@ impl Client {
         std::future::pending().await
     }
 
-    /// Gives `follower` the entries of K voters for the blocks that its bitcoind has pruned, until the
+    /// Gives `chain_tracker` the entries of K voters for the blocks that its bitcoind has pruned, until the
     /// future is dropped.
-    pub async fn adopt_pruned_entries(&self, follower: &Follower) -> Infallible {
+    pub async fn adopt_pruned_entries(&self, chain_tracker: &ChainTracker) -> Infallible {
         loop {
             sleep(OWN_QUERY_INTERVAL).await;
-            for page in follower.build_entry_query().iter().flat_map(split_query) {
+            for page in chain_tracker
+                .build_entry_query()
+                .iter()
+                .flat_map(split_query)
+            {
                 let entries = self.collect_entries(None, page, MAX_RETRY_DELAY).await;
-                if let Err(refusal) = follower.adopt_entries(self.cluster(), None, &entries) {
+                if let Err(refusal) = chain_tracker.adopt_entries(self.cluster(), None, &entries) {
                     tracing::debug!(%refusal, "cannot adopt the voters' index entries");
                 }
             }
@@ -74,8 +78,8 @@ impl Client {
         }
     }
 
-    async fn relay_blocks(&self, voter: VoterIndex, follower: &Follower) {
-        let mut changes = follower.subscribe_changes();
+    async fn relay_blocks(&self, voter: VoterIndex, chain_tracker: &ChainTracker) {
+        let mut changes = chain_tracker.subscribe_changes();
         let mut delivered: Option<(BlockId, Instant)> = None;
         let mut last_error = None;
         loop {
@@ -85,8 +89,8 @@ impl Client {
                     || delivered
                         .is_none_or(|(sent, at)| sent != tip || at.elapsed() >= TIP_INTERVAL)
             };
-            if needs.is_light && get_tip(follower).is_some_and(is_due) {
-                let result = self.deliver_blocks(voter, follower).await;
+            if needs.is_light && get_tip(chain_tracker).is_some_and(is_due) {
+                let result = self.deliver_blocks(voter, chain_tracker).await;
                 delivered = result.as_ref().ok().map(|tip| (*tip, Instant::now()));
                 if let (Err(error), None) = (&result, &last_error) {
                     tracing::warn!(
@@ -105,12 +109,12 @@ impl Client {
     async fn deliver_blocks(
         &self,
         voter: VoterIndex,
-        follower: &Follower,
+        chain_tracker: &ChainTracker,
     ) -> Result<BlockId, String> {
         let (mut demand, mut idle_count) = (BlockDemand::default(), 0);
         loop {
-            let tip = get_tip(follower).ok_or("this process's ledger view is stale")?;
-            let delivery = follower.get_rpc().read_delivery(tip, &demand).await;
+            let tip = get_tip(chain_tracker).ok_or("this process's ledger view is stale")?;
+            let delivery = chain_tracker.get_rpc().read_delivery(tip, &demand).await;
             let delivery = delivery.map_err(|error| error.to_string())?;
             // One more request finds the demand that the last delivery has caused.
             idle_count = match delivery.headers.is_empty() && delivery.blocks.is_empty() {
@@ -262,8 +266,8 @@ impl Client {
     }
 }
 
-fn get_tip(follower: &Follower) -> Option<BlockId> {
-    (follower.get_tip()).map(|(height, hash)| BlockId::new(height, hash))
+fn get_tip(chain_tracker: &ChainTracker) -> Option<BlockId> {
+    (chain_tracker.get_tip()).map(|(height, hash)| BlockId::new(height, hash))
 }
 
 fn split_query(query: &EntryQuery) -> Vec<EntryQuery> {

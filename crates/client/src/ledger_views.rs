@@ -97,7 +97,7 @@ impl Client {
                 height,
                 now_s,
             };
-            transition.check_probe_expiries(&with_ledger(&presumed_ledger))?;
+            transition.check_padding_htlc_expiries(&with_ledger(&presumed_ledger))?;
             let verifier = match transition.check_links(&with_ledger(ledger)) {
                 Err(Refusal::NotYet(Missing::Ledger)) if self.may_ask_voters(transition) => {
                     let presumed_context = with_ledger(&presumed_ledger);

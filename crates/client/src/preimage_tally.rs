@@ -55,7 +55,7 @@ impl<'a> PreimageTally<'a> {
     /// Tells whether the incoming HTLC `htlc_id` can be a part of a received payment.
     pub fn is_unrouted(&self, htlc_id: u64) -> bool {
         (self.channel.find_htlc(Side::Remote, htlc_id))
-            .is_some_and(|live| live.get_route().is_none())
+            .is_some_and(|live| live.get_circuit().is_none())
     }
 
     /// Tells whether further reports could show that a preimage was recorded in time.

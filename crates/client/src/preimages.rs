@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    HtlcPreimage, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, PreimageHeights, Refusal,
-    Request, Response, Rule, Settlement, Slot, SlotState, Source, check_funding,
+    HtlcPreimage, IncomingHtlcId, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, PreimageHeights,
+    Refusal, Request, Response, Rule, Settlement, Slot, SlotState, check_funding,
 };
 use tokio::time::{Instant, sleep};
 
@@ -57,10 +57,10 @@ impl PreimageListing {
             .collect()
     }
 
-    /// Returns the usable preimage of `htlc`, the incoming HTLC `source`.
-    pub fn find_preimage(&self, source: Source, htlc: &Htlc) -> Option<[u8; 32]> {
-        (self.heights.get(&source.slot)?.keys())
-            .filter(|item| item.htlc_id.is_none_or(|id| id == source.htlc_id))
+    /// Returns the usable preimage of `htlc`, the incoming HTLC `incoming_htlc_id`.
+    pub fn find_preimage(&self, incoming_htlc_id: IncomingHtlcId, htlc: &Htlc) -> Option<[u8; 32]> {
+        (self.heights.get(&incoming_htlc_id.slot)?.keys())
+            .filter(|item| item.htlc_id.is_none_or(|id| id == incoming_htlc_id.htlc_id))
             .map(|item| item.preimage)
             .find(|preimage| compute_payment_hash(preimage) == htlc.payment_hash)
     }
@@ -72,15 +72,15 @@ impl PreimageListing {
 }
 
 impl Client {
-    /// Checks that the incoming HTLC `source` can be claimed, and requests its budget.
+    /// Checks that the incoming HTLC `incoming_htlc_id` can be claimed, and requests its budget.
     ///
     /// [`crate::PaymentReceiver::settle_payment`] calls it for every part, right before its decision.
     /// It does not wait, and a repeated call changes nothing. It returns
     /// [`Missing::Ledger`] while the ledger view is stale, behind K voters, or still searches for the
     /// funding output or the fee reserve, and until an update quorum has the admitted budget. See
     /// [`Self::wait_for_allowances`].
-    pub fn accept_payment_part(&self, source: Source) -> Result<()> {
-        let Source { slot, htlc_id } = source;
+    pub fn accept_payment_part(&self, incoming_htlc_id: IncomingHtlcId) -> Result<()> {
+        let IncomingHtlcId { slot, htlc_id } = incoming_htlc_id;
         let state = self.require_state(slot)?;
         let channel = state.get_channel()?;
         let confirmed_height = self.get_confirmed_height();
@@ -192,26 +192,35 @@ impl Client {
     /// Returns at once, and records `preimage` if no certified state has it after half a second, or if
     /// its HTLC stays for ten seconds: only the record proves to a watchtower that it was known in time.
     /// A node calls it for each preimage that it learns; a timely fulfillment then costs no request.
-    pub fn record_preimage_if_unsettled(&self, source: Source, preimage: [u8; 32]) {
+    pub fn record_preimage_if_unsettled(
+        &self,
+        incoming_htlc_id: IncomingHtlcId,
+        preimage: [u8; 32],
+    ) {
         let preimage = HtlcPreimage {
-            htlc_id: Some(source.htlc_id),
+            htlc_id: Some(incoming_htlc_id.htlc_id),
             preimage,
         };
         self.spawn(async move |client| {
             let is_finished = || {
-                let state = client.get_state(source.slot);
-                (state.iter().flat_map(|state| &state.channel))
-                    .all(|channel| channel.find_htlc(Side::Remote, source.htlc_id).is_none())
+                let state = client.get_state(incoming_htlc_id.slot);
+                (state.iter().flat_map(|state| &state.channel)).all(|channel| {
+                    channel
+                        .find_htlc(Side::Remote, incoming_htlc_id.htlc_id)
+                        .is_none()
+                })
             };
             loop {
                 sleep(SETTLEMENT_TIMEOUT).await;
-                if !is_finished() && !client.is_awaiting_preimage(source) {
+                if !is_finished() && !client.is_awaiting_preimage(incoming_htlc_id) {
                     sleep(REMOVAL_TIMEOUT).await;
                 }
                 if is_finished() {
                     break;
                 }
-                let result = client.record_preimages(source.slot, &[preimage]).await;
+                let result = client
+                    .record_preimages(incoming_htlc_id.slot, &[preimage])
+                    .await;
                 if !result.is_err_and(|error| error.is_retryable()) {
                     break;
                 }
@@ -219,18 +228,20 @@ impl Client {
         });
     }
 
-    /// Tells whether the incoming HTLC `source` is live, and neither it nor its forward is fulfilled.
-    fn is_awaiting_preimage(&self, source: Source) -> bool {
-        let state = self.get_state(source.slot);
+    /// Tells whether the incoming HTLC `incoming_htlc_id` is live, and neither it nor its forward is fulfilled.
+    fn is_awaiting_preimage(&self, incoming_htlc_id: IncomingHtlcId) -> bool {
+        let state = self.get_state(incoming_htlc_id.slot);
         let channel = state.as_ref().and_then(|state| state.channel.as_ref());
-        let live = channel.and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id));
+        let live =
+            channel.and_then(|channel| channel.find_htlc(Side::Remote, incoming_htlc_id.htlc_id));
         live.is_some_and(|live| {
             let outgoing = live
-                .get_route()
-                .and_then(|route| self.get_state(route.slot));
+                .get_circuit()
+                .and_then(|circuit| self.get_state(circuit.slot));
             let mut fulfillments = (outgoing.iter().flat_map(|state| &state.channel))
-                .flat_map(|channel| &channel.tickets.fulfilled);
-            !live.is_fulfilled() && fulfillments.all(|fulfillment| fulfillment.source != source)
+                .flat_map(|channel| &channel.offer_ids.fulfilled);
+            !live.is_fulfilled()
+                && fulfillments.all(|fulfillment| fulfillment.incoming_htlc_id != incoming_htlc_id)
         })
     }
 
@@ -283,7 +294,7 @@ impl Client {
             ..PreimageListing::default()
         };
         // The received payments with a record that some reporter lacks, by preimage.
-        let mut payments = BTreeMap::<[u8; 32], BTreeSet<Source>>::new();
+        let mut payments = BTreeMap::<[u8; 32], BTreeSet<IncomingHtlcId>>::new();
         for (state, tally) in states.iter().zip(&tallies) {
             let (slot, heights) = (state.slot, tally.list_preimages());
             let mut others = Vec::new();
@@ -295,7 +306,7 @@ impl Client {
                         payments
                             .entry(item.preimage)
                             .or_default()
-                            .insert(Source { slot, htlc_id }),
+                            .insert(IncomingHtlcId { slot, htlc_id }),
                     ),
                     None => others.push(*item),
                 }
@@ -307,15 +318,15 @@ impl Client {
                 listing.heights.insert(slot, heights);
             }
         }
-        let writes = (payments.iter()).map(|(&preimage, sources)| {
-            self.replicate_payment_preimage(preimage, sources, voter_count)
+        let writes = (payments.iter()).map(|(&preimage, incoming_htlc_ids)| {
+            self.replicate_payment_preimage(preimage, incoming_htlc_ids, voter_count)
         });
         let results = join_all(Vec::from_iter(writes)).await;
-        for ((&preimage, sources), result) in payments.iter().zip(results) {
+        for ((&preimage, incoming_htlc_ids), result) in payments.iter().zip(results) {
             let Err(error) = result else { continue };
-            for source in sources {
-                let htlc_id = Some(source.htlc_id);
-                (listing.heights.entry(source.slot).or_default())
+            for incoming_htlc_id in incoming_htlc_ids {
+                let htlc_id = Some(incoming_htlc_id.htlc_id);
+                (listing.heights.entry(incoming_htlc_id.slot).or_default())
                     .remove(&HtlcPreimage { htlc_id, preimage });
             }
             listing.error = Some(error);
@@ -323,19 +334,20 @@ impl Client {
         Ok(listing)
     }
 
-    /// Stores the reported `preimage` of `sources` on `voter_count` voters, for all parts of their receipts.
+    /// Stores the reported `preimage` of `incoming_htlc_ids` on `voter_count` voters, for all parts of their inbound payment records.
     async fn replicate_payment_preimage(
         &self,
         preimage: [u8; 32],
-        sources: &BTreeSet<Source>,
+        incoming_htlc_ids: &BTreeSet<IncomingHtlcId>,
         voter_count: usize,
     ) -> Result<()> {
-        let (receipts, mut parts) = (self.get_receipts(), sources.clone());
-        for receipt in sources
+        let (inbound_payments, mut parts) =
+            (self.get_inbound_payments(), incoming_htlc_ids.clone());
+        for inbound_payment in incoming_htlc_ids
             .iter()
-            .filter_map(|&source| receipts.find_receipt(source))
+            .filter_map(|&incoming_htlc_id| inbound_payments.find_inbound_payment(incoming_htlc_id))
         {
-            parts.extend(&receipt.parts);
+            parts.extend(&inbound_payment.parts);
         }
         let mut settlement = Settlement::from_record(voter_count, preimage);
         self.store_preimage(&mut settlement, &Vec::from_iter(parts))

@@ -1,21 +1,24 @@
 //! Asks the voters whether their ledger views show the failure of a forward.
 
 use futures::future::join_all;
-use lnquorum_protocol::{Evidence, Request, Response, Route, SlotState, Source};
+use lnquorum_protocol::{Evidence, IncomingHtlcId, PaymentCircuit, Request, Response, SlotState};
 
 use crate::Client;
 use crate::links::exchange::Exchange;
 
-/// Returns evidence with which an update quorum would unroute `source`, whose forward has `route`.
+/// Returns evidence with which an update quorum would unroute `incoming_htlc_id`, whose forward has `circuit`.
 /// It serves a client whose own ledger view lacks the close of the outgoing channel.
 pub async fn find_ledger_release(
     client: &Client,
-    source: Source,
-    route: Route,
+    incoming_htlc_id: IncomingHtlcId,
+    circuit: PaymentCircuit,
 ) -> Option<Evidence> {
-    let candidates = list_candidate_evidence(&*client.get_state(route.slot)?);
+    let candidates = list_candidate_evidence(&*client.get_state(circuit.slot)?);
     let checks = candidates.into_iter().map(|evidence| async move {
-        let request = Request::CheckRelease { source, evidence };
+        let request = Request::CheckRelease {
+            incoming_htlc_id,
+            evidence,
+        };
         has_update_quorum(client, request).await.then_some(evidence)
     });
     join_all(checks).await.into_iter().flatten().next()

@@ -356,7 +356,7 @@ impl Client {
             .run_step(StepRequest {
                 slot,
                 operations,
-                note: Vec::new(),
+                step_metadata: Vec::new(),
                 peer_nonce: None,
             })
             .await?;

@@ -49,10 +49,10 @@ pub(crate) struct SlotData {
     pub pending_steps: Vec<Step>,
     /// What remains of the pending steps that were fetched apart from a record, with their sources.
     pub oversized_steps: Vec<(VoterIndex, Arc<SignedStep>)>,
-    /// The last logged step's header and note.
-    pub note: Option<(StepHeader, Vec<u8>)>,
-    /// An outdated note that one of the client's own steps has replaced, until the caller logs another.
-    pub dropped_note: Option<Vec<u8>>,
+    /// The last logged step's header and metadata.
+    pub step_metadata: Option<(StepHeader, Vec<u8>)>,
+    /// Outdated step metadata that one of the client's own steps has replaced, until the caller logs new metadata.
+    pub dropped_step_metadata: Option<Vec<u8>>,
     /// The statements that came with our last signature on newly offered HTLCs.
     pub checked_offer: Option<CheckedOffer>,
     pub points: PointQueue,

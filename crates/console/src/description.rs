@@ -4,7 +4,7 @@ use bitcoin::{Address, Script};
 use lnquorum_channel::invoice::{DecodedInvoice, InvoiceDescription};
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Cluster, Payment, Settings, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::{AdminOperation, Cluster, Payment, Settings, Withdrawal, WithdrawalPart};
 use lnquorum_setup::{ApprovalError, Fingerprint, Name, ProposalFile, decode_invoice};
 
 /// Returns every field of the verified proposal in `file`, one a line. `fingerprint` is that of
@@ -17,7 +17,8 @@ pub fn describe_proposal(
 ) -> Result<String, ApprovalError> {
     let proposal = &file.approval.proposal;
     let base = Settings::from_amendments(cluster, &file.amendments)?;
-    let (title, mut fields) = describe_act(cluster, &base, &proposal.act, now_s)?;
+    let (title, mut fields) =
+        describe_admin_operation(cluster, &base, &proposal.admin_operation, now_s)?;
     let approvers = file.list_approvers();
     let (required_count, names) = (cluster.threshold().k(), format_devices(approvers));
     let approvals = match file.approval.has_current_signatures(cluster) {
@@ -66,16 +67,18 @@ fn build_field(name: impl ToString, value: impl ToString) -> Field {
     (name.to_string(), value.to_string())
 }
 
-fn describe_act(
+fn describe_admin_operation(
     cluster: &Cluster,
     base: &Settings,
-    act: &Act,
+    admin_operation: &AdminOperation,
     now_s: u64,
 ) -> Result<(&'static str, Vec<Field>), ApprovalError> {
-    Ok(match act {
-        Act::Amend(settings) => ("Amend the settings", list_changes(cluster, base, settings)),
-        Act::Pay(payment) => ("Pay over Lightning", describe_payment(payment).into()),
-        Act::PayInvoice { payment, invoice } => {
+    Ok(match admin_operation {
+        AdminOperation::Amend(settings) => {
+            ("Amend the settings", list_changes(cluster, base, settings))
+        }
+        AdminOperation::Pay(payment) => ("Pay over Lightning", describe_payment(payment).into()),
+        AdminOperation::PayInvoice { payment, invoice } => {
             let invoice = decode_invoice(cluster, invoice)
                 .map_err(|error| ApprovalError::Invalid(error.to_string()))?;
             let fields = describe_invoice(&invoice, now_s)
@@ -83,7 +86,7 @@ fn describe_act(
                 .chain(describe_payment(payment));
             ("Pay a Lightning invoice", fields.collect())
         }
-        Act::Push { slot, amount_msat } => (
+        AdminOperation::Push { slot, amount_msat } => (
             "Give funds to the peer of a new channel",
             vec![
                 build_field("slot", slot),
@@ -91,8 +94,8 @@ fn describe_act(
                 build_field("peer", "any that the node chooses"),
             ],
         ),
-        Act::Withdraw(withdrawal) => describe_withdrawal(cluster, withdrawal),
-        Act::ObsoleteWithdrawal(withdrawal) => (
+        AdminOperation::Withdraw(withdrawal) => describe_withdrawal(cluster, withdrawal),
+        AdminOperation::ObsoleteWithdrawal(withdrawal) => (
             "OBSOLETE: a withdrawal of an earlier release. Propose it again.",
             vec![
                 build_field(
@@ -104,14 +107,14 @@ fn describe_act(
                 build_field("required input", withdrawal.required_input),
             ],
         ),
-        Act::Freeze(freeze) => (
+        AdminOperation::Freeze(freeze) => (
             "Freeze devices for recovery. They never vote on an update again.",
             vec![
                 build_field("devices", format_devices(freeze.devices)),
                 build_field("coordinator key", freeze.coordinator_key),
             ],
         ),
-        Act::Recover(plan) => {
+        AdminOperation::Recover(plan) => {
             let mut fields: Vec<_> = plan
                 .commitments
                 .iter()

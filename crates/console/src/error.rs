@@ -14,7 +14,7 @@ pub enum AdminError {
     /// The request is wrong, or a voter refuses it for good.
     #[error("{0}")]
     Refused(String),
-    /// Some voters have recorded an act, or may have, so it can still spread to the others.
+    /// Some voters have recorded an admin operation, or may have, so it can still spread to the others.
     #[error(
         "accepted, pending: {recorded_count} voters confirmed the act, expected at least {required_count}; it can take effect without this command, so submit it again"
     )]
@@ -24,7 +24,7 @@ pub enum AdminError {
         /// The voters that must.
         required_count: usize,
     },
-    /// No voter that answered has an act, but K others may have it from an earlier submission.
+    /// No voter that answered has an admin operation, but K others may have it from an earlier submission.
     #[error(
         "no voter recorded the act now, but {unreachable_count} cannot be asked; if an earlier submission reached them, it can still take effect"
     )]
@@ -35,7 +35,7 @@ pub enum AdminError {
     /// A console was asked to review a plan while its device can still vote.
     #[error("this device is not frozen for the devices of the plan; submit the freeze first")]
     NotFrozen,
-    /// No voter has an act, so it takes no effect.
+    /// No voter has an admin operation, so it takes no effect.
     #[error("no voter recorded the act")]
     NotRecorded,
     /// A voter may have served a request without answering it.

@@ -3,7 +3,7 @@
 //! | Task | Start at |
 //! |---|---|
 //! | decode a proposal for a console | [`describe_proposal`] |
-//! | read the settings, submit an approved act | [`Operator`] |
+//! | read the settings, submit an approved admin operation | [`Operator`] |
 //! | choose the inputs of a withdrawal | [`plan_withdrawal`] |
 //! | compare a recovery plan with a device's records | [`review_plan`] |
 //! | check the devices' outputs | [`audit`] |

@@ -1,4 +1,4 @@
-//! Reading the settings from the voters, and submitting approved acts to them.
+//! Reading the settings from the voters, and submitting approved admin operations to them.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -10,9 +10,9 @@ use futures::stream::FuturesUnordered;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
-    Act, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES, PAYMENT_SLOT, REPORT_SLOT_COUNT,
-    Report, ReportRequest, Request, Response, Settings, Slot, VoterIndex, count_encoded_bytes,
-    list_recorded_amendments,
+    AdminOperation, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES, PAYMENT_SLOT,
+    REPORT_SLOT_COUNT, Report, ReportRequest, Request, Response, Settings, Slot, VoterIndex,
+    count_encoded_bytes, list_recorded_amendments,
 };
 use lnquorum_setup::{
     ApprovalError, CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile,
@@ -36,19 +36,19 @@ pub struct Operator {
 /// What became of a submission at each voter that it was for.
 #[derive(Debug)]
 pub struct Submission {
-    /// `Ok` if the voter has recorded the act.
+    /// `Ok` if the voter has recorded the admin operation.
     pub results: BTreeMap<Name, Result<(), AdminError>>,
     /// The voters that must record it: a close quorum for an amendment, so that the old keys and
     /// limits keep no quorum, and all K for a recovery.
     pub required_count: usize,
-    /// K. An act that so many voters have can take effect without the others.
+    /// K. An admin operation that so many voters have can take effect without the others.
     threshold: usize,
-    /// The time since the act's expiry, if it has expired.
+    /// The time since the admin operation's expiry, if it has expired.
     expired_age_s: Option<u64>,
 }
 
 impl Submission {
-    /// Fails unless enough voters have recorded the act.
+    /// Fails unless enough voters have recorded the admin operation.
     pub fn check_recorded(&self) -> Result<(), AdminError> {
         let recorded_count = self
             .results
@@ -219,7 +219,7 @@ impl Operator {
     pub async fn build_amendment(
         &self,
         edit: impl FnOnce(&mut Settings) -> Result<(), AdminError>,
-    ) -> Result<(Act, Vec<Arc<Approval>>), AdminError> {
+    ) -> Result<(AdminOperation, Vec<Arc<Approval>>), AdminError> {
         let amendments = self.read_adoptable_amendments().await?;
         let mut settings = Settings::from_amendments(&self.cluster, &amendments)
             .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
@@ -230,7 +230,7 @@ impl Operator {
             self.check_allowance_slot(settings.limits.allowance_slot)
                 .await?;
         }
-        Ok((Act::Amend(settings), amendments))
+        Ok((AdminOperation::Amend(settings), amendments))
     }
 
     /// Requires a certified state of `slot`, and none with a channel.
@@ -261,7 +261,7 @@ impl Operator {
     /// names. It can be repeated. The caller checks [`Submission::check_recorded`].
     pub async fn submit_proposal(&self, file: &ProposalFile) -> Result<Submission, AdminError> {
         file.verify(&self.cluster)?;
-        // Voters may have recorded an approved act before its expiry, so only they know the outcome.
+        // Voters may have recorded an approved admin operation before its expiry, so only they know the outcome.
         let expired_age_s = match file.check_approved(&self.cluster, get_unix_time_s()) {
             Err(ApprovalError::Expired { age_s })
                 if file.check_approval_count(&self.cluster).is_ok() =>
@@ -270,17 +270,19 @@ impl Operator {
             }
             result => result.map(|()| None)?,
         };
-        let (voters, required_count): (Vec<_>, _) = match file.act() {
-            Act::Amend(_) => (self.iter_voters().collect(), self.cluster.quorums().close),
-            Act::Freeze(_) | Act::Recover(_) => {
+        let (voters, required_count): (Vec<_>, _) = match file.admin_operation() {
+            AdminOperation::Amend(_) => {
+                (self.iter_voters().collect(), self.cluster.quorums().close)
+            }
+            AdminOperation::Freeze(_) | AdminOperation::Recover(_) => {
                 let devices = file.get_required_devices(&self.cluster);
                 (devices.iter().collect(), devices.len())
             }
-            Act::Pay(_)
-            | Act::PayInvoice { .. }
-            | Act::Push { .. }
-            | Act::Withdraw(_)
-            | Act::ObsoleteWithdrawal(_) => {
+            AdminOperation::Pay(_)
+            | AdminOperation::PayInvoice { .. }
+            | AdminOperation::Push { .. }
+            | AdminOperation::Withdraw(_)
+            | AdminOperation::ObsoleteWithdrawal(_) => {
                 return Err(AdminError::Refused(
                     "this approval is not submitted to the voters; pass the file to the command that pays, opens the channel or withdraws".into(),
                 ));
@@ -356,9 +358,9 @@ impl Operator {
         voter: VoterIndex,
         file: &ProposalFile,
     ) -> Result<(), AdminError> {
-        // A node or a watchtower relays an amendment, but not the acts of a recovery.
+        // A node or a watchtower relays an amendment, but not the admin operations of a recovery.
         if self.addresses.get(usize::from(voter)) == Some(&None)
-            && !matches!(file.act(), Act::Amend(_))
+            && !matches!(file.admin_operation(), AdminOperation::Amend(_))
         {
             return Err(AdminError::Unavailable(
                 "it only dials out; add `listen` on loopback to its config.toml, restart it, and submit there".into(),
@@ -368,7 +370,7 @@ impl Operator {
         let version = link.read_status().await?.settings_version;
         // Expired amendments and those of an earlier roster need K reports.
         // If too few voters answer, the voter decides.
-        let needs_reports = matches!(file.act(), Act::Amend(_))
+        let needs_reports = matches!(file.admin_operation(), AdminOperation::Amend(_))
             && (file.approval.proposal.expires_at_s <= get_unix_time_s()
                 || !file.approval.has_current_signatures(&self.cluster));
         if (version as usize) < file.amendments.len() + usize::from(needs_reports)

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::{FeeRate, ScriptBuf};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_protocol::spend::{
     Account, MAX_SPEND_INPUT_COUNT, WALLET_INPUT_WEIGHT, WalletInput, compute_wallet_spend_weight,
 };
@@ -69,17 +69,20 @@ pub enum WithdrawalPlanError {
 /// Plans `order` from the confirmed outputs that have no spend in the mempool.
 pub async fn plan_withdrawal(
     cluster: &Cluster,
-    follower: &Follower,
+    chain_tracker: &ChainTracker,
     order: &WithdrawalOrder,
 ) -> Result<Withdrawal, AdminError> {
-    let outputs = follower
+    let outputs = chain_tracker
         .list_account_outputs(cluster, &order.accounts)
         .await?;
     let unspent = (outputs.into_iter())
         .filter(|output| output.spending_txid.is_none())
         .map(|output| (output.account, output.input))
         .collect();
-    let feerate = follower.get_rpc().estimate_feerate(TARGET_BLOCKS).await?;
+    let feerate = chain_tracker
+        .get_rpc()
+        .estimate_feerate(TARGET_BLOCKS)
+        .await?;
     Ok(order.build_withdrawal(unspent, feerate)?)
 }
 

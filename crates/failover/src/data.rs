@@ -21,7 +21,7 @@ pub struct StandbyParts {
 pub struct StoreState {
     /// Whether its disk plus the voters' data log is known to have every record.
     pub is_complete: bool,
-    /// Whether its disk plus the streamed notes has every entry of the history.
+    /// Whether its disk plus the streamed step metadata has every entry of the history.
     pub is_attached: bool,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_client::Client;
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_setup::KeyNames;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -18,7 +18,7 @@ pub(crate) async fn serve_exporter(
     process: ProcessState,
     client: watch::Receiver<Option<Client>>,
     names: KeyNames,
-    follower: Follower,
+    chain_tracker: ChainTracker,
 ) {
     let active_client = client.clone();
     let is_active = move || {
@@ -32,7 +32,7 @@ pub(crate) async fn serve_exporter(
         register_status(registry.sub_registry_with_prefix("failover"), status);
         let client = client.borrow().clone();
         if let Some(client) = client {
-            client.register_metrics(registry, &names, &follower);
+            client.register_metrics(registry, &names, &chain_tracker);
         }
     };
     lnquorum_metrics::serve_endpoints(listener, register_metrics, Some(Arc::new(is_active))).await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::{Client, ClientError, HostLink, StepFollower, StreamKind};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_setup::{CoordinatorDirectory, FailoverConfig, SetupError, create_private_directory};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -48,7 +48,7 @@ pub enum HostError {
 /// A run's part in the election. Dropping it ends that part.
 pub struct Host {
     process: ProcessState,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     /// The client with the log, once it is open.
     client: watch::Sender<Option<Client>>,
     /// `None` once the election has ended, and on a lone host.
@@ -63,13 +63,13 @@ impl Host {
     pub async fn start(
         path: &Path,
         directory: &CoordinatorDirectory,
-        follower: &Follower,
+        chain_tracker: &ChainTracker,
         process: &ProcessState,
     ) -> Result<Self, HostError> {
         create_private_directory(&directory.data_directory)?;
         let mut host = Self {
             process: process.clone(),
-            follower: follower.clone(),
+            chain_tracker: chain_tracker.clone(),
             client: watch::Sender::new(None),
             standby: None,
             link: None,
@@ -82,7 +82,7 @@ impl Host {
             process.mark_fenced(path);
             host.start_standby(directory, config, link).await?;
         } else if !process.is_marked_fenced() {
-            let ledger = Arc::new(follower.clone());
+            let ledger = Arc::new(chain_tracker.clone());
             let client = Client::open(directory, ledger.clone()).await?;
             (client.start_exporter(directory, ledger).await).map_err(HostError::Metrics)?;
             host.client.send_replace(Some(client));
@@ -167,7 +167,7 @@ impl Host {
             update_quorum: standby_client.cluster().quorums().update,
             process_id: standby_client.generate_randomness(),
         };
-        let (process, follower) = (&self.process, &self.follower);
+        let (process, chain_tracker) = (&self.process, &self.chain_tracker);
         process.update_election(|election, _| {
             election.start_run(rules);
             election.data_state = DataState::Incomplete;
@@ -176,8 +176,13 @@ impl Host {
             (Client::bind_exporter(directory).await).map_err(HostError::Metrics)?
         {
             let (client, names) = (self.client.subscribe(), directory.load_key_names()?);
-            let exporter =
-                serve_exporter(listener, process.clone(), client, names, follower.clone());
+            let exporter = serve_exporter(
+                listener,
+                process.clone(),
+                client,
+                names,
+                chain_tracker.clone(),
+            );
             self.tasks.spawn(exporter);
         }
         let tasks = &mut self.tasks;
@@ -185,7 +190,7 @@ impl Host {
             directory.data_directory.clone(),
             process.clone(),
         ));
-        tasks.spawn(probe_ledger(follower.clone(), process.clone()));
+        tasks.spawn(probe_ledger(chain_tracker.clone(), process.clone()));
         tasks.spawn(serve_commands(
             link.accept_streams(StreamKind::Command),
             self.client.subscribe(),
@@ -243,7 +248,7 @@ impl Host {
         let (finished, warm_start) = tokio::join!(finish, steps.finish());
         finished.map_err(HostError::Store)?;
         let elected = (standby_client, claim, warm_start.map_err(ClientError::Log)?);
-        let ledger = Arc::new(self.follower.clone());
+        let ledger = Arc::new(self.chain_tracker.clone());
         let client = Client::open_as_successor(directory, ledger, Some(elected)).await?;
         client.spawn_heartbeats();
         client.serve_standby(&link);

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_protocol::ledger::LedgerView;
 use tokio::time::{Instant, sleep_until};
 
@@ -36,12 +36,12 @@ pub(crate) async fn probe_disk(data_directory: PathBuf, process: ProcessState) {
     }
 }
 
-pub(crate) async fn probe_ledger(follower: Follower, process: ProcessState) {
+pub(crate) async fn probe_ledger(chain_tracker: ChainTracker, process: ProcessState) {
     loop {
         let next_probe_at = Instant::now() + LEDGER_PROBE_INTERVAL;
         process.update_election(|election, now| election.health.start_probe(Resource::Ledger, now));
-        let tip = follower.get_rpc().get_tip().await.ok();
-        let height = follower.get_height().and(tip).map(|tip| tip.height);
+        let tip = chain_tracker.get_rpc().get_tip().await.ok();
+        let height = chain_tracker.get_height().and(tip).map(|tip| tip.height);
         process.update_election(|election, now| election.finish_ledger_probe(height, now));
         sleep_until(next_probe_at).await;
     }

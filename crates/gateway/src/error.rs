@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use lnquorum_client::{Action, ClientError, Origin};
 use lnquorum_ledger::RpcError;
 use lnquorum_onchain::{OnChainError, WithdrawalError};
-use lnquorum_protocol::{ManifestError, Refusal, Rule, Ticket, Violation};
+use lnquorum_protocol::{ManifestError, OfferId, Refusal, Rule, Violation};
 use lnquorum_setup::SetupError;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -82,9 +82,9 @@ impl CallError {
     }
 
     /// Names the offered HTLC that was refused.
-    pub fn with_ticket(mut self, ticket: Option<Ticket>) -> Self {
-        if let Some(ticket) = ticket {
-            (self.0.metadata_mut()).insert("lnquorum-ticket", ticket.into());
+    pub fn with_offer_id(mut self, offer_id: Option<OfferId>) -> Self {
+        if let Some(offer_id) = offer_id {
+            (self.0.metadata_mut()).insert("lnquorum-ticket", offer_id.into());
         }
         self
     }
@@ -110,7 +110,7 @@ impl From<OnChainError> for CallError {
 impl From<WithdrawalError> for CallError {
     fn from(error: WithdrawalError) -> Self {
         let code = match error {
-            WithdrawalError::WrongAct => Code::InvalidArgument,
+            WithdrawalError::WrongAdminOperation => Code::InvalidArgument,
             WithdrawalError::Failed(_)
             | WithdrawalError::Incomplete { .. }
             | WithdrawalError::PendingConflict(_)

@@ -5,8 +5,8 @@ use bitcoin::{OutPoint, Transaction, consensus};
 use lnquorum_channel::{PartyConfig, PartyKeys, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    Backing, Channel, LiveHtlc, LocalUpdate, Outcome, Phase, Refusal, Route, SlotState, Stage,
-    Ticket, Update, get_party_keys,
+    Backing, Channel, LiveHtlc, LocalUpdate, OfferId, Outcome, PaymentCircuit, Phase, Refusal,
+    SlotState, Stage, Update, get_party_keys,
 };
 
 use crate::error::CallResult;
@@ -68,13 +68,16 @@ pub fn format_commitment_point(
 
 /// Fills the fields that follow from the certified state.
 pub fn format_channel(state: &SlotState, channel: &Channel) -> CallResult<proto::Channel> {
-    let (tickets, parameters) = (&channel.tickets, channel.parameters());
-    let preimages = tickets.fulfilled.iter().map(|fulfillment| proto::Preimage {
-        ticket: fulfillment.ticket,
-        preimage: fulfillment.preimage.into(),
-        source_slot: fulfillment.source.slot,
-        source_htlc_id: fulfillment.source.htlc_id,
-    });
+    let (offer_ids, parameters) = (&channel.offer_ids, channel.parameters());
+    let preimages = offer_ids
+        .fulfilled
+        .iter()
+        .map(|fulfillment| proto::Preimage {
+            ticket: fulfillment.offer_id,
+            preimage: fulfillment.preimage.into(),
+            source_slot: fulfillment.incoming_htlc_id.slot,
+            source_htlc_id: fulfillment.incoming_htlc_id.htlc_id,
+        });
     let format_htlcs = |htlcs: &[LiveHtlc]| {
         let htlcs = htlcs.iter();
         htlcs.map(|live| format_htlc(channel, live)).collect()
@@ -108,12 +111,12 @@ pub fn format_channel(state: &SlotState, channel: &Channel) -> CallResult<proto:
         holder_balance_msat: channel.local_balance_msat,
         htlcs: format_htlcs(&channel.htlcs),
         next_offered_htlc_id: channel.next_local_htlc_id,
-        next_ticket: tickets
+        next_ticket: offer_ids
             .used
             .iter()
             .max()
-            .map_or(tickets.floor, |ticket| ticket.saturating_add(1)),
-        released_tickets: tickets.released.clone(),
+            .map_or(offer_ids.floor, |offer_id| offer_id.saturating_add(1)),
+        released_tickets: offer_ids.released.clone(),
         preimages: preimages.collect(),
         last_counterparty_secret: channel.last_remote_secret.0.into(),
         phase: phase.into(),
@@ -147,8 +150,8 @@ fn format_htlc(channel: &Channel, live: &LiveHtlc) -> proto::Htlc {
         cltv_expiry: live.htlc.cltv_expiry,
         is_irrevocable: channel.is_irrevocable(live),
         is_being_removed: live.removal.is_some(),
-        ticket: live.get_backing().map(|(ticket, _)| ticket),
-        route: live.get_route().map(format_route),
+        ticket: live.get_backing().map(|(offer_id, _)| offer_id),
+        route: live.get_circuit().map(format_circuit),
         stage: format_stage(live.stage),
         removal: live.removal.map(|(outcome, stage)| proto::Removal {
             stage: format_stage(stage),
@@ -171,18 +174,18 @@ fn format_stage(stage: Stage) -> i32 {
     })
 }
 
-pub fn format_backing((ticket, backing): (Ticket, Backing)) -> proto::Backing {
-    let (kind, source) = match backing {
-        Backing::Forward(source) => (backing::Kind::Forward, Some(source)),
+pub fn format_backing((offer_id, backing): (OfferId, Backing)) -> proto::Backing {
+    let (kind, incoming_htlc_id) = match backing {
+        Backing::Forward(incoming_htlc_id) => (backing::Kind::Forward, Some(incoming_htlc_id)),
         Backing::Payment => (backing::Kind::Payment, None),
         Backing::DailyLimit => (backing::Kind::Allowance, None),
-        Backing::Probe => (backing::Kind::Probe, None),
+        Backing::PaddingHtlc => (backing::Kind::Probe, None),
     };
     proto::Backing {
         kind: kind.into(),
-        ticket,
-        source_slot: source.map_or(0, |source| source.slot),
-        source_htlc_id: source.map_or(0, |source| source.htlc_id),
+        ticket: offer_id,
+        source_slot: incoming_htlc_id.map_or(0, |incoming_htlc_id| incoming_htlc_id.slot),
+        source_htlc_id: incoming_htlc_id.map_or(0, |incoming_htlc_id| incoming_htlc_id.htlc_id),
     }
 }
 
@@ -209,12 +212,12 @@ fn format_update(update: LocalUpdate) -> proto::Update {
     proto::Update { kind: Some(kind) }
 }
 
-pub fn format_route(route: Route) -> proto::Route {
+pub fn format_circuit(circuit: PaymentCircuit) -> proto::Route {
     proto::Route {
-        slot: route.slot,
-        ticket: route.ticket,
-        amount_msat: route.amount_msat,
-        cltv_expiry: route.cltv_expiry,
+        slot: circuit.slot,
+        ticket: circuit.offer_id,
+        amount_msat: circuit.amount_msat,
+        cltv_expiry: circuit.cltv_expiry,
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use lnquorum_client::{Client, ClientError};
 use lnquorum_failover::{Host, ProcessState};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;
@@ -47,12 +47,12 @@ pub type EventStream = futures::stream::BoxStream<'static, Result<proto::Event, 
 #[doc(hidden)]
 pub async fn start_service(
     client: Client,
-    follower: Follower,
+    chain_tracker: ChainTracker,
 ) -> (
     impl Signer<FollowEventsStream = EventStream>,
     impl Send + Sync,
 ) {
-    let (service, events) = Service::new(client, follower);
+    let (service, events) = Service::new(client, chain_tracker);
     let resolver = service.start(events).await;
     (service, resolver)
 }
@@ -61,7 +61,7 @@ pub async fn start_service(
 pub struct Gateway {
     host: Host,
     directory: CoordinatorDirectory,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     acceptor: TlsAcceptor,
 }
 
@@ -85,16 +85,16 @@ impl Gateway {
         // Before the client starts, which fences a running gateway.
         let acceptor = credentials::load_tls_acceptor(path)?;
         let cluster = Cluster::new(directory.manifest.clone())?;
-        let follower = Follower::start(
+        let chain_tracker = ChainTracker::start(
             RpcClient::new(&directory.config.ledger)?,
-            FollowerConfig::for_accounts(&cluster, &Account::ALL)
+            ChainTrackerConfig::for_accounts(&cluster, &Account::ALL)
                 .with_data_directory(&directory.data_directory),
         );
-        let host = Host::start(path, &directory, &follower, process).await?;
+        let host = Host::start(path, &directory, &chain_tracker, process).await?;
         Ok(Self {
             host,
             directory,
-            follower,
+            chain_tracker,
             acceptor,
         })
     }
@@ -115,7 +115,7 @@ impl Gateway {
         let Some(client) = client else {
             return Ok(());
         };
-        let (service, events) = Service::new(client.clone(), self.follower);
+        let (service, events) = Service::new(client.clone(), self.chain_tracker);
         (service.onchain.get_wallet()).set_data_directory(&self.directory.data_directory);
         let service = Arc::new(service);
         client.spawn_ownership_steps();

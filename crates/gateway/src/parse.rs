@@ -6,7 +6,8 @@ use lnquorum_channel::{PartyConfig, PartyKeys};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature};
 use lnquorum_protocol::spend::WalletInput;
 use lnquorum_protocol::{
-    Approval, Backing, Evidence, LocalUpdate, PeerSignatures, RemoteUpdate, Route, Source, Update,
+    Approval, Backing, Evidence, IncomingHtlcId, LocalUpdate, PaymentCircuit, PeerSignatures,
+    RemoteUpdate, Update,
 };
 use lnquorum_setup::ProposalFile;
 
@@ -107,13 +108,13 @@ pub fn parse_local_updates(updates: &[proto::Update]) -> CallResult<Vec<LocalUpd
         let kind = match backing::Kind::try_from(backing.kind)
             .map_err(|error| CallError::from_argument(format!("backing.kind: {error}")))?
         {
-            backing::Kind::Forward => Backing::Forward(Source {
+            backing::Kind::Forward => Backing::Forward(IncomingHtlcId {
                 slot: backing.source_slot,
                 htlc_id: backing.source_htlc_id,
             }),
             backing::Kind::Payment => Backing::Payment,
             backing::Kind::Allowance => Backing::DailyLimit,
-            backing::Kind::Probe => Backing::Probe,
+            backing::Kind::Probe => Backing::PaddingHtlc,
         };
         Ok((backing.ticket, kind))
     })
@@ -148,12 +149,12 @@ fn parse_updates<F>(
     updates.iter().map(parse_update).collect()
 }
 
-pub fn parse_route(route: proto::Route) -> Route {
-    Route {
-        slot: route.slot,
-        ticket: route.ticket,
-        amount_msat: route.amount_msat,
-        cltv_expiry: route.cltv_expiry,
+pub fn parse_circuit(circuit: proto::Route) -> PaymentCircuit {
+    PaymentCircuit {
+        slot: circuit.slot,
+        offer_id: circuit.ticket,
+        amount_msat: circuit.amount_msat,
+        cltv_expiry: circuit.cltv_expiry,
     }
 }
 

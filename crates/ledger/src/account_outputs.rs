@@ -4,7 +4,7 @@ use bitcoin::Txid;
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::{Account, MAX_SPEND_INPUT_COUNT, WalletInput};
 
-use crate::{Follower, RpcError};
+use crate::{ChainTracker, RpcError};
 
 /// A confirmed output of an account that no block spends.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +17,7 @@ pub struct AccountOutput {
     pub spending_txid: Option<Txid>,
 }
 
-impl Follower {
+impl ChainTracker {
     /// Lists the outputs of `accounts`, by account and then by outpoint.
     pub async fn list_account_outputs(
         &self,

@@ -1,10 +1,10 @@
-//! Why a follower lacks a part of its view.
+//! Why a chain tracker lacks a part of its view.
 
 use bitcoin::BlockHash;
 
 use crate::RpcError;
 
-/// Why the view, or a part of it, is not up to date. The follower retries after every error.
+/// Why the view, or a part of it, is not up to date. The chain tracker retries after every error.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SyncError {
     /// A call failed.

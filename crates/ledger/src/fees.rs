@@ -98,7 +98,7 @@ fn convert_feerate(per_kvb: Amount) -> FeeRate {
     FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)).max(FeeRate::BROADCAST_MIN)
 }
 
-/// Keeps a follower's estimate for the next block current until the future is dropped.
+/// Keeps a chain tracker's estimate for the next block current until the future is dropped.
 pub(crate) async fn run(shared: &Shared) {
     loop {
         if let Ok(estimate) = shared.rpc.get_fee_estimate(1).await {

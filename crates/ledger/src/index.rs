@@ -35,7 +35,7 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WalletEntry {
-    /// The index in `FollowerConfig::wallet_scripts`.
+    /// The index in `ChainTrackerConfig::wallet_scripts`.
     pub script_index: usize,
     pub value: Amount,
     pub height: u32,

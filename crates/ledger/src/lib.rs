@@ -1,19 +1,19 @@
 //! Ledger access over bitcoind JSON-RPC.
 //!
-//! [`RpcClient`] makes the calls. [`Follower`] tracks the best chain through reorganizations and
+//! [`RpcClient`] makes the calls. [`ChainTracker`] tracks the best chain through reorganizations and
 //! implements [`LedgerView`] for the outpoints that it is told to watch. A failed call delays only
-//! the part of the view that depends on it. A light voter's follower has no bitcoind, and verifies
+//! the part of the view that depends on it. A light voter's chain tracker has no bitcoind, and verifies
 //! the blocks that watchtowers deliver.
 
 mod account_outputs;
 mod adoption;
 mod block_source;
 mod broadcast;
+mod chain_tracker;
 mod entries;
 mod error;
 mod fees;
 mod final_view;
-mod follower;
 mod http;
 mod index;
 mod light;
@@ -34,10 +34,10 @@ mod synchronizer;
 mod wallet_scan;
 
 pub use account_outputs::AccountOutput;
+pub use chain_tracker::{ChainTracker, ChainTrackerConfig, LightConfig};
 pub use error::SyncError;
 pub use fees::FeeEstimate;
 pub use final_view::FinalView;
-pub use follower::{Follower, FollowerConfig, LightConfig};
 pub use http::RpcConfig;
 pub use light::{BodyError, HeaderError, HeaderTree, verify_body};
 pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};

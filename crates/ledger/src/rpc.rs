@@ -162,7 +162,7 @@ impl RpcClient {
     }
 
     /// Creates a client that uses no thread, file or clock but Tokio's, so that it and its
-    /// [`Follower`](crate::Follower) are deterministic on a paused runtime.
+    /// [`ChainTracker`](crate::Follower) are deterministic on a paused runtime.
     pub fn with_transport(transport: Arc<dyn RpcTransport>) -> Self {
         Self::build(transport, Some(Instant::now()))
     }

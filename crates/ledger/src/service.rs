@@ -1,4 +1,4 @@
-//! Serves [`LedgerRequest`] from a voter's follower.
+//! Serves [`LedgerRequest`] from a voter's chain tracker.
 
 use bitcoin::consensus::serialize;
 use lnquorum_crypto::PublicIdentity;
@@ -13,12 +13,12 @@ use lnquorum_protocol::{
 
 use crate::entries::{decode_entry, encode_entry};
 use crate::light::LightSource;
-use crate::{Follower, LedgerView, adoption};
+use crate::{ChainTracker, LedgerView, adoption};
 
 /// A larger entry is not signed, so that every message fits in a frame.
 const MAX_ENTRY_BYTES: usize = 8 << 20;
 
-impl Follower {
+impl ChainTracker {
     /// Serves the `request` of `sender` to `voter`, whose view this is, at the Unix time `now_s`.
     /// It can take as long as the decoding of the delivered blocks.
     pub fn serve_request(

@@ -10,7 +10,7 @@ use lnquorum_storage::{read_snapshot, write_snapshot};
 use tokio::time::Instant;
 
 use crate::{
-    FollowerConfig, SearchStage,
+    ChainTrackerConfig, SearchStage,
     index::{Entry, Index, WalletEntry},
     methods::check_height,
     replay::Replay,
@@ -251,7 +251,7 @@ impl Snapshot {
 }
 
 impl Scope {
-    fn new(config: &FollowerConfig) -> Self {
+    fn new(config: &ChainTrackerConfig) -> Self {
         let scripts = config.wallet_scripts.iter();
         Self {
             chain_hash: config.chain_hash,

@@ -1,4 +1,4 @@
-//! Single look-ups of the confirmed spends of outpoints that no follower watches.
+//! Single look-ups of the confirmed spends of outpoints that no chain tracker watches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! What a follower's tasks share. Each task has its own errors and retries, so none stops another.
+//! What a chain tracker's tasks share. Each task has its own errors and retries, so none stops another.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,8 +11,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    FeeEstimate, FollowerConfig, RpcClient, RpcError, SyncError, adoption::Adoption, index::Index,
-    light::LightSource, rescan::Rescans,
+    ChainTrackerConfig, FeeEstimate, RpcClient, RpcError, SyncError, adoption::Adoption,
+    index::Index, light::LightSource, rescan::Rescans,
 };
 
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -26,7 +26,7 @@ pub(crate) struct Shared {
     pub adoption: Mutex<Option<Adoption>>,
     /// How often a block was selected for an adoption.
     pub query_count: AtomicUsize,
-    pub config: FollowerConfig,
+    pub config: ChainTrackerConfig,
     pub state: RwLock<State>,
     pub rescans: Rescans,
     /// Starts a synchronization pass.
@@ -139,7 +139,7 @@ impl State {
 }
 
 impl Shared {
-    pub fn new(rpc: RpcClient, config: FollowerConfig) -> Self {
+    pub fn new(rpc: RpcClient, config: ChainTrackerConfig) -> Self {
         Self {
             rpc,
             light: None,

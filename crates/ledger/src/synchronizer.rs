@@ -1,4 +1,4 @@
-//! The task that applies new blocks and reorganizations to a follower's index.
+//! The task that applies new blocks and reorganizations to a chain tracker's index.
 
 use std::time::Duration;
 

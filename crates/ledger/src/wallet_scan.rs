@@ -121,7 +121,7 @@ async fn merge_at_tip(
     }
 }
 
-/// See [`crate::Follower::import_wallet_outputs`].
+/// See [`crate::ChainTracker::import_wallet_outputs`].
 pub(crate) async fn import_outputs(shared: &Shared, outpoints: &[OutPoint]) {
     let mut outpoints = outpoints.to_vec();
     outpoints.retain(|outpoint| !shared.state.read().index.wallet.contains_key(outpoint));

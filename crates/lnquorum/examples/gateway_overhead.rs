@@ -17,7 +17,7 @@ use lnquorum_client::{Client, StepRequest};
 use lnquorum_crypto::PublicNonce;
 use lnquorum_gateway::proto::{self, signer_client::SignerClient};
 use lnquorum_gateway::{CREDENTIALS_DIRECTORY, Gateway, build_client_tls_config};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_protocol::{Operation, RemoteSecret, Slot, SlotState};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
@@ -56,7 +56,7 @@ struct Exchange {
     slot: Slot,
     number: u64,
     peer_nonce: PublicNonce,
-    /// `StoreRemoteSecret` and `HoldLocal`.
+    /// `StoreRemoteSecret` and `StoreLocalCommitment`.
     answer: [Operation; 2],
 }
 
@@ -105,7 +105,7 @@ async fn run_step(
     let request = StepRequest {
         slot,
         operations,
-        note: Vec::new(),
+        step_metadata: Vec::new(),
         peer_nonce,
     };
     let step = client.submit(request).await?;
@@ -137,10 +137,10 @@ fn build_request(exchange: Exchange) -> Result<proto::UpdateChannelRequest> {
         Operation::StoreRemoteSecret {
             secret, next_point, ..
         },
-        Operation::HoldLocal { signatures, .. },
+        Operation::StoreLocalCommitment { signatures, .. },
     ] = exchange.answer
     else {
-        bail!("expected StoreRemoteSecret and HoldLocal");
+        bail!("expected StoreRemoteSecret and StoreLocalCommitment");
     };
     Ok(proto::UpdateChannelRequest {
         slot,
@@ -339,9 +339,9 @@ async fn main() -> Result<()> {
         links.push(link);
     }
     let rpc = RpcClient::new(&cluster.get_ledger_config())?;
-    let follower = Follower::start(rpc, FollowerConfig::default());
+    let chain_tracker = ChainTracker::start(rpc, ChainTrackerConfig::default());
     let node_directory = CoordinatorDirectory::load(&cluster.get_directory(Process::Node))?;
-    let client = Client::open(&node_directory, Arc::new(follower)).await?;
+    let client = Client::open(&node_directory, Arc::new(chain_tracker)).await?;
     let mut availability = client.subscribe_availability();
     availability.wait_for(|is_available| *is_available).await?;
 

@@ -6,7 +6,7 @@
 
 use stateright::{Model, Property};
 
-/// At most one receipt is certified for the invoice.
+/// At most one inbound payment record is certified for the invoice.
 pub const PAID_ONCE: &str = "the invoice is paid at most once";
 /// Without a command, no process takes over that lacks a confirmed record.
 pub const NO_LOST_RECORD: &str = "an automatic takeover loses no record";
@@ -29,7 +29,7 @@ pub struct Config {
 pub enum Mutation {
     /// A host that has missed trimmed records keeps its unpaid invoices.
     KeepsInvoicesAfterGap,
-    /// The step that removes the receipt appends the paid record.
+    /// The step that removes the inbound payment record appends the paid record.
     RecordsPaymentAtRemoval,
     /// A host that has missed trimmed records takes over unasked.
     ClaimsAfterGap,
@@ -55,7 +55,7 @@ pub struct State {
     /// With the trimmed ones.
     records: Vec<Record>,
     first_index: usize,
-    has_receipt: bool,
+    has_inbound_payment: bool,
     payment_count: u8,
     /// The active host's disk, and the standby's.
     disks: [Disk; 2],
@@ -121,21 +121,21 @@ impl Model for Config {
             can_append && others.count() < self.other_record_count,
             &|next| next.records.push(Record::Other),
         );
-        let is_open = view.has_invoice && !view.is_paid && !state.has_receipt;
+        let is_open = view.has_invoice && !view.is_paid && !state.has_inbound_payment;
         add_action(
             "decide",
             can_append && is_open && state.payment_count < 2,
             &|next| {
-                (next.has_receipt, next.payment_count) = (true, state.payment_count + 1);
+                (next.has_inbound_payment, next.payment_count) = (true, state.payment_count + 1);
                 next.records
                     .extend((!is_late_record).then_some(Record::Paid));
             },
         );
         add_action(
             "remove the receipt",
-            is_running && state.has_receipt,
+            is_running && state.has_inbound_payment,
             &|next| {
-                next.has_receipt = false;
+                next.has_inbound_payment = false;
                 next.records.extend(is_late_record.then_some(Record::Paid));
             },
         );

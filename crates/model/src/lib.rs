@@ -1,7 +1,7 @@
 //! Exhaustive [Stateright](stateright) models of one channel. The crate's root models separate hold
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
 //! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
-//! [`forwards`] has two channels and the ledger, [`receipts`] a received payment, and [`rotation`] two rosters.
+//! [`forwards`] has two channels and the ledger, [`inbound_payments`] a received payment, and [`rotation`] two rosters.
 //! [`budgets`] has the fee outputs, and [`rebalancing`] the daily limit. [`data_log`] and [`standby_history`] have the data of two hosts.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
@@ -14,8 +14,8 @@ pub mod budgets;
 pub mod data_log;
 pub mod decisions;
 pub mod forwards;
+pub mod inbound_payments;
 pub mod rebalancing;
-pub mod receipts;
 pub mod rotation;
 pub mod rotation_votes;
 pub mod standby_history;

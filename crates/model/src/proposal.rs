@@ -3,7 +3,7 @@
 /// A step or a close request. `version` is 0 or 1: the peer signs two versions of a commitment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proposal {
-    /// `HoldLocal(number)`.
+    /// `StoreLocalCommitment(number)`.
     Hold { number: u8, version: u8 },
     /// `RevokeLocal(number)`.
     Revoke { number: u8 },

@@ -1,8 +1,8 @@
 //! The history of one channel on two hosts.
 //!
-//! Step 2i+1 fulfills HTLC i, and step 2i+2 removes it. The active process streams each step's note
+//! Step 2i+1 fulfills HTLC i, and step 2i+2 removes it. The active process streams each step's metadata
 //! and each batch of its history, and the two streams are independent. A takeover drops what is in flight.
-//! The model omits the entries of blocks, failed HTLCs and a standby's loss of unsynced notes.
+//! The model omits the entries of blocks, failed HTLCs and a standby's loss of unsynced step metadata.
 
 use std::collections::VecDeque;
 
@@ -29,21 +29,21 @@ pub struct Config {
 pub enum Mutation {
     /// A step does not wait until the standby has the previous one.
     NoWaitForPreviousStep,
-    /// A step waits only for the previous one, also if this host lacks the note of that.
-    NoWaitAfterOutdatedNote,
-    /// A note has only the HTLCs that the step's parent shows as fulfilled.
-    NoteFromParentState,
-    /// An entry leaves the notes once the active host's own history has it.
+    /// A step waits only for the previous one, also if this host lacks the step metadata of that.
+    NoWaitAfterOutdatedStepMetadata,
+    /// Step metadata has only the HTLCs that the step's parent shows as fulfilled.
+    StepMetadataFromParentState,
+    /// An entry leaves the step metadata once the active host's own history has it.
     NoWaitForStandbyHistory,
     /// A merge takes only the entries in the other host's history.
-    MergeWithoutNotes,
+    MergeWithoutStepMetadata,
 }
 
 /// Sets of entries are masks of HTLC indexes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
-    note_step: u8,
-    note_mask: u8,
+    metadata_step: u8,
+    metadata_mask: u8,
     history_mask: u8,
 }
 
@@ -53,13 +53,13 @@ pub struct State {
     certified_step: u8,
     /// The active host's disk, and the standby's.
     disks: [Disk; 2],
-    /// The entries for the next note.
-    note_mask: u8,
+    /// The entries for the next step metadata.
+    metadata_mask: u8,
     /// The entries that the active process has committed or queued.
     recorded_mask: u8,
-    notes_in_flight: VecDeque<(u8, u8)>,
-    /// Whether the logged step has replaced a note that is older than its parent.
-    has_replaced_outdated_note: bool,
+    metadata_in_flight: VecDeque<(u8, u8)>,
+    /// Whether the logged step has replaced step metadata that is older than its parent.
+    has_replaced_outdated_step_metadata: bool,
     is_attached: bool,
     start_count: u8,
     has_detached_takeover: bool,
@@ -80,8 +80,8 @@ const fn list_removed(step: u8) -> u8 {
 
 impl State {
     fn adopt_state(&mut self) {
-        self.note_mask |= list_fulfilled(self.certified_step);
-        self.recorded_mask |= self.note_mask & list_removed(self.certified_step);
+        self.metadata_mask |= list_fulfilled(self.certified_step);
+        self.recorded_mask |= self.metadata_mask & list_removed(self.certified_step);
     }
 
     fn is_exact(&self) -> bool {
@@ -109,35 +109,37 @@ impl Model for Config {
         let ([own, other], step) = (state.disks, state.certified_step + 1);
         add_action(
             "log",
-            own.note_step < step && step <= 2 * self.htlc_count,
+            own.metadata_step < step && step <= 2 * self.htlc_count,
             &|next| {
-                next.has_replaced_outdated_note = own.note_step + 1 < step;
+                next.has_replaced_outdated_step_metadata = own.metadata_step + 1 < step;
                 let is_waiting =
                     state.is_attached && !has_mutation(Mutation::NoWaitForStandbyHistory);
-                next.note_mask &= !if is_waiting { other } else { own }.history_mask;
-                if !has_mutation(Mutation::NoteFromParentState) {
-                    next.note_mask |= list_fulfilled(step);
+                next.metadata_mask &= !if is_waiting { other } else { own }.history_mask;
+                if !has_mutation(Mutation::StepMetadataFromParentState) {
+                    next.metadata_mask |= list_fulfilled(step);
                 }
-                (next.disks[0].note_step, next.disks[0].note_mask) = (step, next.note_mask);
-                (next.notes_in_flight).extend(state.is_attached.then_some((step, next.note_mask)));
+                (next.disks[0].metadata_step, next.disks[0].metadata_mask) =
+                    (step, next.metadata_mask);
+                (next.metadata_in_flight)
+                    .extend(state.is_attached.then_some((step, next.metadata_mask)));
             },
         );
-        let waits_for_itself =
-            state.has_replaced_outdated_note && !has_mutation(Mutation::NoWaitAfterOutdatedNote);
-        let has_previous_step = (state.notes_in_flight.iter())
-            .all(|note| note.0 == step && !waits_for_itself)
+        let waits_for_itself = state.has_replaced_outdated_step_metadata
+            && !has_mutation(Mutation::NoWaitAfterOutdatedStepMetadata);
+        let has_previous_step = (state.metadata_in_flight.iter())
+            .all(|step_metadata| step_metadata.0 == step && !waits_for_itself)
             || has_mutation(Mutation::NoWaitForPreviousStep);
         add_action(
             "certify",
-            own.note_step == step && has_previous_step,
+            own.metadata_step == step && has_previous_step,
             &|next| {
                 next.certified_step = step;
                 next.adopt_state();
             },
         );
         add_action("deliver a note", true, &|next| {
-            if let Some(note) = next.notes_in_flight.pop_front() {
-                (next.disks[1].note_step, next.disks[1].note_mask) = note;
+            if let Some(step_metadata) = next.metadata_in_flight.pop_front() {
+                (next.disks[1].metadata_step, next.disks[1].metadata_mask) = step_metadata;
             }
         });
         add_action("commit", true, &|next| {
@@ -147,12 +149,12 @@ impl Model for Config {
             next.disks[1].history_mask = own.history_mask
         });
         add_action("detach", true, &|next| {
-            (next.is_attached, next.notes_in_flight) = (false, VecDeque::new())
+            (next.is_attached, next.metadata_in_flight) = (false, VecDeque::new())
         });
         add_action("merge and attach", !state.is_attached, &|next| {
             next.recorded_mask |= other.history_mask;
-            if !has_mutation(Mutation::MergeWithoutNotes) {
-                next.recorded_mask |= other.note_mask & list_removed(state.certified_step);
+            if !has_mutation(Mutation::MergeWithoutStepMetadata) {
+                next.recorded_mask |= other.metadata_mask & list_removed(state.certified_step);
             }
             next.disks[0].history_mask = next.recorded_mask;
             (next.disks[1], next.is_attached) = (next.disks[0], true);
@@ -162,9 +164,9 @@ impl Model for Config {
             add_action("start", state.start_count < self.start_count, &|next| {
                 next.disks.swap(0, host);
                 next.has_detached_takeover |= host == 1 && !state.is_attached;
-                (next.is_attached, next.notes_in_flight) = (false, VecDeque::new());
+                (next.is_attached, next.metadata_in_flight) = (false, VecDeque::new());
                 next.start_count += 1;
-                next.note_mask = next.disks[0].note_mask;
+                next.metadata_mask = next.disks[0].metadata_mask;
                 next.recorded_mask = next.disks[0].history_mask;
                 next.adopt_state();
             });

@@ -1,4 +1,4 @@
-//! The operator's close requests of all hosts. A channel's annotation has only those of this one.
+//! The operator's close requests of all hosts. A channel's metadata has only those of this one.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -14,7 +14,7 @@ pub(crate) const MPP_TIMEOUT: Failure = Failure::new(FailureCode::MPP_TIMEOUT);
 /// before. It has only the flag `BADONION`, because each such code of BOLT 4 is permanent.
 pub(crate) const LOST_ONION_CODE: FailureCode = FailureCode(0x8002);
 
-/// The packet of a probe, and of an offered HTLC whose own is lost. The peer fails it as malformed.
+/// The packet of a padding HTLC, and of an offered HTLC whose own is lost. The peer fails it as malformed.
 pub(crate) static EMPTY_ONION: LazyLock<OnionPacket> =
     LazyLock::new(|| OnionPacket::from_bytes(&[0; ONION_SIZE]));
 

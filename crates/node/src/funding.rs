@@ -17,7 +17,7 @@ use lnquorum_protocol::spend::build_funding_transaction;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::channel::{Annotation, ChannelHandle};
+use crate::channel::{ChannelHandle, ChannelMetadata};
 use crate::node::Node;
 
 /// How long the channels share the error of a broadcast.
@@ -116,8 +116,8 @@ impl SharedFunding {
         let keeps_feerate = |&slot: &Slot| {
             let handle = node.registry.find_by_slot(slot);
             let open_height = handle.map_or(0, |handle| handle.setup.open_height);
-            Annotation::load(&node.client, slot).has_chosen_funding_feerate
-                && node.follower.get_height()
+            ChannelMetadata::load(&node.client, slot).has_chosen_funding_feerate
+                && node.chain_tracker.get_height()
                     < Some(open_height.saturating_add(CHOSEN_FEERATE_BLOCKS))
         };
         (node.onchain.get_wallet())

@@ -14,7 +14,8 @@ use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_client::{ClientError, PaymentHost, PaymentVerdict};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    DataLogUpdate, Evidence, MAX_RECEIPT_PART_COUNT, PartStatus, Receipt, Slot, SlotState, Source,
+    DataLogUpdate, Evidence, InboundPayment, IncomingHtlcId, MAX_INBOUND_PAYMENT_PART_COUNT,
+    PartStatus, Slot, SlotState,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -38,10 +39,10 @@ const MAX_OVERPAYMENT_FACTOR: u64 = 2;
 #[derive(Default)]
 pub(crate) struct Invoices {
     entries: Mutex<BTreeMap<[u8; 32], Entry>>,
-    /// The receipts that an outbox has published ahead of their invoices.
-    early_receipts: Mutex<BTreeMap<[u8; 32], Record>>,
+    /// The inbound payment records that an outbox has published ahead of their invoices.
+    early_inbound_payments: Mutex<BTreeMap<[u8; 32], Record>>,
     /// The waiting parts of invoices that another process has closed.
-    displaced_parts: Mutex<Vec<Source>>,
+    displaced_parts: Mutex<Vec<IncomingHtlcId>>,
     /// An outcome can precede its invoice. It is locked after `entries`.
     outcomes: Mutex<BTreeMap<[u8; 32], InvoiceOutcome>>,
 }
@@ -61,7 +62,7 @@ pub(crate) struct InvoiceTerms {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum InvoiceOutcome {
     Cancelled,
-    /// Only BOLT 11 invoices get this record. A [`Record::Receipt`] precedes the decision.
+    /// Only BOLT 11 invoices get this record. A [`Record::InboundPayment`] precedes the decision.
     Paid,
 }
 
@@ -77,9 +78,9 @@ struct Entry {
     status: Status,
     /// Only for a part of a rebalance, whose entry is only in memory.
     return_channel: Option<ReturnChannel>,
-    /// Whether the store has a [`Record::LegacyReceipt`].
-    has_legacy_receipt: bool,
-    /// Whether a record closes the invoice. The step that adds a receipt appends one.
+    /// Whether the store has a [`Record::LegacyInboundPayment`].
+    has_legacy_inbound_payment: bool,
+    /// Whether a record closes the invoice. The step that adds an inbound payment record appends one.
     is_recorded: bool,
 }
 
@@ -92,11 +93,11 @@ struct ReturnChannel {
 
 enum Status {
     /// The HTLCs that wait for the total, with their amounts.
-    Open(Vec<(Source, u64)>),
+    Open(Vec<(IncomingHtlcId, u64)>),
     /// [`settle_invoice`] decides the outcome of these HTLCs, or an earlier process has.
-    Settling(Vec<Source>),
+    Settling(Vec<IncomingHtlcId>),
     /// The only HTLCs that get the preimage.
-    Paid(Vec<Source>),
+    Paid(Vec<IncomingHtlcId>),
 }
 
 impl Entry {
@@ -122,7 +123,7 @@ impl Invoices {
     /// Applies a record of the store or the data log. Returns whether it has closed an invoice for HTLCs that
     /// this process has not decided on.
     pub fn apply_record(&self, record: &Record) -> bool {
-        let (payment_hash, sources) = match record {
+        let (payment_hash, incoming_htlc_ids) = match record {
             Record::Invoice {
                 preimage,
                 amount_msat,
@@ -139,25 +140,25 @@ impl Invoices {
                 self.insert_outcome(*payment_hash, *outcome);
                 return false;
             }
-            Record::Receipt {
+            Record::InboundPayment {
                 payment_hash,
-                sources,
+                incoming_htlc_ids,
             }
-            | Record::LegacyReceipt {
+            | Record::LegacyInboundPayment {
                 payment_hash,
-                sources,
-            } => (payment_hash, sources),
+                incoming_htlc_ids,
+            } => (payment_hash, incoming_htlc_ids),
             _ => return false,
         };
         let mut entries = self.entries.lock();
         let Some(entry) = entries.get_mut(payment_hash) else {
-            self.early_receipts
+            self.early_inbound_payments
                 .lock()
                 .insert(*payment_hash, record.clone());
             return false;
         };
-        let was_recorded = std::mem::replace(&mut entry.is_recorded, !sources.is_empty());
-        if sources.is_empty() {
+        let was_recorded = std::mem::replace(&mut entry.is_recorded, !incoming_htlc_ids.is_empty());
+        if incoming_htlc_ids.is_empty() {
             if was_recorded {
                 entry.status = Status::Open(Vec::new());
             }
@@ -166,19 +167,23 @@ impl Invoices {
         match &entry.status {
             Status::Paid(_) => return false,
             Status::Settling(known)
-                if BTreeSet::from_iter(known) == BTreeSet::from_iter(sources) =>
+                if BTreeSet::from_iter(known) == BTreeSet::from_iter(incoming_htlc_ids) =>
             {
                 return false;
             }
             Status::Settling(_) => {}
             Status::Open(waiting) => {
-                let waiting = waiting.iter().map(|&(source, _)| source);
-                (self.displaced_parts.lock())
-                    .extend(waiting.filter(|source| !sources.contains(source)));
+                let waiting = waiting
+                    .iter()
+                    .map(|&(incoming_htlc_id, _)| incoming_htlc_id);
+                (self.displaced_parts.lock()).extend(
+                    waiting
+                        .filter(|incoming_htlc_id| !incoming_htlc_ids.contains(incoming_htlc_id)),
+                );
             }
         }
-        entry.status = Status::Settling(sources.clone());
-        entry.has_legacy_receipt = matches!(record, Record::LegacyReceipt { .. });
+        entry.status = Status::Settling(incoming_htlc_ids.clone());
+        entry.has_legacy_inbound_payment = matches!(record, Record::LegacyInboundPayment { .. });
         true
     }
 
@@ -198,11 +203,11 @@ impl Invoices {
             terms,
             status: Status::Open(Vec::new()),
             return_channel: None,
-            has_legacy_receipt: false,
+            has_legacy_inbound_payment: false,
             is_recorded: false,
         });
-        let receipt = self.early_receipts.lock().remove(&payment_hash);
-        receipt.is_some_and(|receipt| self.apply_record(&receipt))
+        let inbound_payment = self.early_inbound_payments.lock().remove(&payment_hash);
+        inbound_payment.is_some_and(|inbound_payment| self.apply_record(&inbound_payment))
     }
 
     /// Accepts one payment with `data` on `slot`, until [`Self::remove_return`] or the end of this process.
@@ -218,7 +223,7 @@ impl Invoices {
                 slot,
                 is_bypassed: false,
             }),
-            has_legacy_receipt: false,
+            has_legacy_inbound_payment: false,
             is_recorded: false,
         };
         (self.entries.lock()).insert(compute_payment_hash(&preimage), entry);
@@ -238,7 +243,11 @@ impl Invoices {
         if let Some(Status::Open(waiting)) =
             (entries.get_mut(&payment_hash)).map(|entry| &mut entry.status)
         {
-            (self.displaced_parts.lock()).extend(waiting.drain(..).map(|(source, _)| source));
+            (self.displaced_parts.lock()).extend(
+                waiting
+                    .drain(..)
+                    .map(|(incoming_htlc_id, _)| incoming_htlc_id),
+            );
         }
     }
 
@@ -252,7 +261,11 @@ impl Invoices {
         let is_cancelled = |hash: &_, entry: &mut Entry| !entry.is_recorded && !kept.contains(hash);
         let cancelled = entries.extract_if(.., is_cancelled).inspect(|(_, entry)| {
             if let Status::Open(waiting) = &entry.status {
-                (self.displaced_parts.lock()).extend(waiting.iter().map(|&(source, _)| source));
+                (self.displaced_parts.lock()).extend(
+                    waiting
+                        .iter()
+                        .map(|&(incoming_htlc_id, _)| incoming_htlc_id),
+                );
             }
         });
         cancelled.count()
@@ -272,10 +285,10 @@ impl Invoices {
         }
     }
 
-    /// Tells whether the invoice with `payment_hash` awaits the outcome of `sources`.
-    fn is_settling(&self, payment_hash: &[u8; 32], sources: &[Source]) -> bool {
+    /// Tells whether the invoice with `payment_hash` awaits the outcome of `incoming_htlc_ids`.
+    fn is_settling(&self, payment_hash: &[u8; 32], incoming_htlc_ids: &[IncomingHtlcId]) -> bool {
         (self.entries.lock().get(payment_hash)).is_some_and(
-            |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
+            |entry| matches!(&entry.status, Status::Settling(stored) if stored == incoming_htlc_ids),
         )
     }
 }
@@ -288,18 +301,26 @@ impl PaymentHost for InvoiceHost<'_> {
         self.0.onchain.refresh_ledger().await
     }
 
-    fn claim_part(&self, part: Source, preimage: [u8; 32]) {
+    fn claim_part(&self, part: IncomingHtlcId, preimage: [u8; 32]) {
         self.0.onchain.claim_part(part, preimage);
     }
 
-    async fn fulfill_parts(&self, parts: &[Source], preimage: [u8; 32]) {
+    async fn fulfill_parts(&self, parts: &[IncomingHtlcId], preimage: [u8; 32]) {
         let (node, payment_hash) = (self.0, compute_payment_hash(&preimage));
         update_memory(node);
-        let is_common = |sources: &[Source]| sources.iter().any(|source| parts.contains(source));
+        let is_common = |incoming_htlc_ids: &[IncomingHtlcId]| {
+            incoming_htlc_ids
+                .iter()
+                .any(|incoming_htlc_id| parts.contains(incoming_htlc_id))
+        };
         let previous = (node.invoices.entries.lock().get_mut(&payment_hash)).and_then(|entry| {
             match &entry.status {
                 Status::Paid(_) => None,
-                Status::Settling(sources) if entry.is_recorded && is_common(sources) => None,
+                Status::Settling(incoming_htlc_ids)
+                    if entry.is_recorded && is_common(incoming_htlc_ids) =>
+                {
+                    None
+                }
                 // A gateway or an earlier format has decided this payment, so the data log has no record of it.
                 _ => Some(std::mem::replace(
                     &mut entry.status,
@@ -308,18 +329,21 @@ impl PaymentHost for InvoiceHost<'_> {
             }
         });
         if let Some(previous) = previous {
-            let sources = parts.to_vec();
-            let record = Record::Receipt {
+            let incoming_htlc_ids = parts.to_vec();
+            let record = Record::InboundPayment {
                 payment_hash,
-                sources,
+                incoming_htlc_ids,
             };
             // The error stops the node.
             if node.data_log.store.write_record(record).await.is_err() {
                 std::future::pending().await
             }
             if let Status::Open(waiting) = previous {
-                for (source, _) in waiting.iter().filter(|(source, _)| !parts.contains(source)) {
-                    fail_part(node, *source, &MPP_TIMEOUT);
+                for (incoming_htlc_id, _) in waiting
+                    .iter()
+                    .filter(|(incoming_htlc_id, _)| !parts.contains(incoming_htlc_id))
+                {
+                    fail_part(node, *incoming_htlc_id, &MPP_TIMEOUT);
                 }
             }
         }
@@ -328,11 +352,13 @@ impl PaymentHost for InvoiceHost<'_> {
         }
     }
 
-    fn build_log_update(&self, receipts: &[Arc<Receipt>]) -> Option<DataLogUpdate> {
-        let records = receipts.iter().map(|receipt| Record::Receipt {
-            payment_hash: receipt.payment_hash,
-            sources: receipt.parts.clone(),
-        });
+    fn build_log_update(&self, inbound_payments: &[Arc<InboundPayment>]) -> Option<DataLogUpdate> {
+        let records = inbound_payments
+            .iter()
+            .map(|inbound_payment| Record::InboundPayment {
+                payment_hash: inbound_payment.payment_hash,
+                incoming_htlc_ids: inbound_payment.parts.clone(),
+            });
         let entry = LogEntry::Appended(records.collect());
         Some(self.0.data_log.build_update(&self.0.client, &[entry]))
     }
@@ -369,15 +395,15 @@ pub(crate) fn fail_displaced_parts(node: &Arc<Node>) {
 }
 
 fn spawn_settlement(node: &Arc<Node>, entry: &Entry) {
-    if let Status::Settling(sources) = &entry.status
-        && has_unsettled_part(node, sources)
+    if let Status::Settling(incoming_htlc_ids) = &entry.status
+        && has_unsettled_part(node, incoming_htlc_ids)
     {
-        let (preimage, sources) = (entry.preimage, sources.clone());
+        let (preimage, incoming_htlc_ids) = (entry.preimage, incoming_htlc_ids.clone());
         tokio::spawn(settle_invoice(
             node.clone(),
             preimage,
-            sources,
-            entry.has_legacy_receipt,
+            incoming_htlc_ids,
+            entry.has_legacy_inbound_payment,
         ));
     }
 }
@@ -390,7 +416,7 @@ pub(crate) fn receive_part(
     htlc: &Htlc,
     payload: Option<&FinalPayload>,
 ) {
-    let source = Source {
+    let incoming_htlc_id = IncomingHtlcId {
         slot: state.slot,
         htlc_id: htlc.id,
     };
@@ -398,7 +424,7 @@ pub(crate) fn receive_part(
     let reject_part = || {
         fail_part(
             node,
-            source,
+            incoming_htlc_id,
             &Failure::for_incorrect_payment(htlc.amount_msat, height),
         );
     };
@@ -410,21 +436,21 @@ pub(crate) fn receive_part(
         (entry.return_channel.as_mut()).filter(|channel| channel.slot != state.slot)
     {
         channel.is_bypassed = true;
-        return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
+        return fail_part(node, incoming_htlc_id, &TEMPORARY_NODE_FAILURE);
     }
     let has_ended = entry.is_expired(node.client.get_time_s())
         || node.invoices.get_outcome(&htlc.payment_hash).is_some();
     let is_accepted = entry.accepts_payment_data(payload.and_then(|payload| payload.payment_data));
-    let sources: Vec<_> = match &mut entry.status {
-        Status::Paid(sources) if sources.contains(&source) => {
-            return node.send_outcome(source, Outcome::Fulfilled(entry.preimage));
+    let incoming_htlc_ids: Vec<_> = match &mut entry.status {
+        Status::Paid(incoming_htlc_ids) if incoming_htlc_ids.contains(&incoming_htlc_id) => {
+            return node.send_outcome(incoming_htlc_id, Outcome::Fulfilled(entry.preimage));
         }
-        Status::Settling(receipt) if receipt.contains(&source) => return,
+        Status::Settling(inbound_payment) if inbound_payment.contains(&incoming_htlc_id) => return,
         Status::Paid(_) | Status::Settling(_) => return reject_part(),
         Status::Open(_) if has_ended => return reject_part(),
         // The payer can send the part again.
         Status::Open(_) if !is_accepted && payload.is_none() => {
-            return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
+            return fail_part(node, incoming_htlc_id, &TEMPORARY_NODE_FAILURE);
         }
         Status::Open(_) if !is_accepted => return reject_part(),
         Status::Open(parts) => {
@@ -437,78 +463,91 @@ pub(crate) fn receive_part(
             let promised_msat = (payload.and_then(|payload| payload.payment_data))
                 .map_or(0, |data| data.total_msat);
             let max_total_msat = entry.amount_msat.saturating_mul(MAX_OVERPAYMENT_FACTOR);
-            if parts.len() >= MAX_RECEIPT_PART_COUNT
+            if parts.len() >= MAX_INBOUND_PAYMENT_PART_COUNT
                 || (entry.amount_msat > 0 && total_msat.max(promised_msat) > max_total_msat)
             {
                 return reject_part();
             }
             if is_near_expiry(node, htlc, height)
                 || check_capacity(node).is_err()
-                || is_unclaimable(node, source)
+                || is_unclaimable(node, incoming_htlc_id)
             {
-                return refuse_part(node, source, &TEMPORARY_NODE_FAILURE);
+                return refuse_part(node, incoming_htlc_id, &TEMPORARY_NODE_FAILURE);
             }
-            parts.push((source, part_msat));
+            parts.push((incoming_htlc_id, part_msat));
             entry.promised_msat = promised_msat;
             if total_msat < entry.amount_msat.max(promised_msat) {
-                tokio::spawn(expire_part(node.clone(), htlc.payment_hash, source));
+                tokio::spawn(expire_part(
+                    node.clone(),
+                    htlc.payment_hash,
+                    incoming_htlc_id,
+                ));
                 return;
             }
             parts.iter().map(|&(part, _)| part).collect()
         }
     };
-    entry.status = Status::Settling(sources.clone());
-    tokio::spawn(settle_invoice(node.clone(), entry.preimage, sources, false));
+    entry.status = Status::Settling(incoming_htlc_ids.clone());
+    tokio::spawn(settle_invoice(
+        node.clone(),
+        entry.preimage,
+        incoming_htlc_ids,
+        false,
+    ));
 }
 
-/// Tells whether the HTLC `source` is on a closed channel, or the time or the fee reserve do not suffice to
+/// Tells whether the HTLC `incoming_htlc_id` is on a closed channel, or the time or the fee reserve do not suffice to
 /// claim it. A part without evidence either way keeps waiting: the decision requires that evidence.
-fn is_unclaimable(node: &Arc<Node>, source: Source) -> bool {
-    InvoiceHost(node).is_closing(source.slot)
-        || node.client.accept_payment_part(source).is_err_and(|error| {
-            if !error.is_retryable() {
-                tracing::warn!(?source, "refusing a payment: {error}");
-            }
-            !error.is_retryable()
-        })
+fn is_unclaimable(node: &Arc<Node>, incoming_htlc_id: IncomingHtlcId) -> bool {
+    InvoiceHost(node).is_closing(incoming_htlc_id.slot)
+        || node
+            .client
+            .accept_payment_part(incoming_htlc_id)
+            .is_err_and(|error| {
+                if !error.is_retryable() {
+                    tracing::warn!(?incoming_htlc_id, "refusing a payment: {error}");
+                }
+                !error.is_retryable()
+            })
 }
 
-fn has_unsettled_part(node: &Node, sources: &[Source]) -> bool {
-    (sources.iter()).any(|&source| {
+fn has_unsettled_part(node: &Node, incoming_htlc_ids: &[IncomingHtlcId]) -> bool {
+    (incoming_htlc_ids.iter()).any(|&incoming_htlc_id| {
         node.client
-            .find_part(source)
+            .find_part(incoming_htlc_id)
             .is_some_and(|live| live.removal.is_none())
     })
 }
 
-/// Settles the invoice of `preimage` with `sources`, or fails them and reopens the invoice.
-/// With `is_legacy`, a finished source counts as fulfilled although the voters lack the preimage.
+/// Settles the invoice of `preimage` with `incoming_htlc_ids`, or fails them and reopens the invoice.
+/// With `is_legacy`, a finished incoming HTLC counts as fulfilled although the voters lack the preimage.
 async fn settle_invoice(
     node: Arc<Node>,
     preimage: [u8; 32],
-    sources: Vec<Source>,
+    incoming_htlc_ids: Vec<IncomingHtlcId>,
     is_legacy: bool,
 ) {
     let (invoices, payment_hash) = (&node.invoices, compute_payment_hash(&preimage));
-    let is_settled = decide_payment(&node, preimage, &sources, is_legacy).await;
+    let is_settled = decide_payment(&node, preimage, &incoming_htlc_ids, is_legacy).await;
     update_memory(&node);
-    if invoices.is_settling(&payment_hash, &sources) {
+    if invoices.is_settling(&payment_hash, &incoming_htlc_ids) {
         if is_settled {
-            invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
+            invoices.set_status(&payment_hash, Status::Paid(incoming_htlc_ids.clone()));
             record_paid_outcome(&node, payment_hash).await;
         // Without an unsettled part, the states no longer tell whether the invoice was paid.
-        } else if has_unsettled_part(&node, &sources)
+        } else if has_unsettled_part(&node, &incoming_htlc_ids)
             && find_listed_parts(&node, &payment_hash).is_none()
         {
             reopen_invoice(&node, payment_hash).await;
         }
     }
     if !is_settled {
-        let reason = match sources.len() {
+        let reason = match incoming_htlc_ids.len() {
             1 => TEMPORARY_NODE_FAILURE,
             _ => MPP_TIMEOUT,
         };
-        (sources.iter()).for_each(|&source| refuse_part(&node, source, &reason));
+        (incoming_htlc_ids.iter())
+            .for_each(|&incoming_htlc_id| refuse_part(&node, incoming_htlc_id, &reason));
     }
 }
 
@@ -528,15 +567,15 @@ async fn record_paid_outcome(node: &Node, payment_hash: [u8; 32]) {
 
 /// An invoice with a record stays closed if the data log cannot take another.
 async fn reopen_invoice(node: &Node, payment_hash: [u8; 32]) {
-    let sources = Vec::new();
+    let incoming_htlc_ids = Vec::new();
     if !node.invoices.is_recorded(&payment_hash) {
         node.invoices
             .set_status(&payment_hash, Status::Open(Vec::new()));
     } else if let Err(error) = append_record(
         node,
-        Record::Receipt {
+        Record::InboundPayment {
             payment_hash,
-            sources,
+            incoming_htlc_ids,
         },
     )
     .await
@@ -545,11 +584,11 @@ async fn reopen_invoice(node: &Node, payment_hash: [u8; 32]) {
     }
 }
 
-/// Returns whether `sources` are settled. Never returns in a fenced process, whose successor decides.
+/// Returns whether `incoming_htlc_ids` are settled. Never returns in a fenced process, whose successor decides.
 async fn decide_payment(
     node: &Arc<Node>,
     preimage: [u8; 32],
-    sources: &[Source],
+    incoming_htlc_ids: &[IncomingHtlcId],
     is_legacy: bool,
 ) -> bool {
     let (receiver, host) = (&node.receiver, &InvoiceHost(node));
@@ -564,20 +603,28 @@ async fn decide_payment(
         // Another host may have decided on other parts for this invoice.
         let is_restored = receiver.is_restored();
         update_memory(node);
-        if !node.invoices.is_settling(&payment_hash, sources)
-            || find_listed_parts(node, &payment_hash)
-                .is_some_and(|parts| !sources.iter().all(|source| parts.contains(source)))
+        if !node.invoices.is_settling(&payment_hash, incoming_htlc_ids)
+            || find_listed_parts(node, &payment_hash).is_some_and(|parts| {
+                !incoming_htlc_ids
+                    .iter()
+                    .all(|incoming_htlc_id| parts.contains(incoming_htlc_id))
+            })
         {
             return false;
         }
         let result = if is_legacy
-            && sources
+            && incoming_htlc_ids
                 .iter()
-                .any(|&source| node.client.find_part(source).is_none())
+                .any(|&incoming_htlc_id| node.client.find_part(incoming_htlc_id).is_none())
         {
-            (receiver.use_preimage(preimage, sources, host).await).map(|()| PaymentVerdict::Settled)
+            (receiver
+                .use_preimage(preimage, incoming_htlc_ids, host)
+                .await)
+                .map(|()| PaymentVerdict::Settled)
         } else if is_restored || node.invoices.is_recorded(&payment_hash) {
-            receiver.settle_payment(preimage, sources, host).await
+            receiver
+                .settle_payment(preimage, incoming_htlc_ids, host)
+                .await
         } else {
             Err(ClientError::Unavailable(
                 "the decisions of earlier processes are unknown".into(),
@@ -589,11 +636,11 @@ async fn decide_payment(
                 tracing::debug!(%error, "cannot decide a payment; retrying")
             }
             Ok(PaymentVerdict::Refused(error)) | Err(error) => {
-                tracing::warn!(?sources, "refusing a payment: {error}");
+                tracing::warn!(?incoming_htlc_ids, "refusing a payment: {error}");
                 return false;
             }
         }
-        if Instant::now() >= deadline && receiver.fail_parts(sources).is_ok() {
+        if Instant::now() >= deadline && receiver.fail_parts(incoming_htlc_ids).is_ok() {
             return false;
         }
         sleep(RETRY_DELAY).await;
@@ -603,18 +650,18 @@ async fn decide_payment(
     }
 }
 
-/// Returns the parts of the certified receipt with `payment_hash`.
-fn find_listed_parts(node: &Node, payment_hash: &[u8; 32]) -> Option<Vec<Source>> {
-    let receipts = node.client.get_receipts();
-    let receipt = receipts
+/// Returns the parts of the certified inbound payment record with `payment_hash`.
+fn find_listed_parts(node: &Node, payment_hash: &[u8; 32]) -> Option<Vec<IncomingHtlcId>> {
+    let inbound_payments = node.client.get_inbound_payments();
+    let inbound_payment = inbound_payments
         .iter()
-        .find(|receipt| receipt.payment_hash == *payment_hash)?;
-    Some(receipt.parts.clone())
+        .find(|inbound_payment| inbound_payment.payment_hash == *payment_hash)?;
+    Some(inbound_payment.parts.clone())
 }
 
-/// Fails the HTLC `source` if it still waits for other parts after [`PART_TIMEOUT`], or when it
+/// Fails the HTLC `incoming_htlc_id` if it still waits for other parts after [`PART_TIMEOUT`], or when it
 /// stops being claimable.
-async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
+async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], incoming_htlc_id: IncomingHtlcId) {
     let deadline = Instant::now() + PART_TIMEOUT;
     let mut ledger_changes = node.ledger_changes.subscribe();
     loop {
@@ -628,52 +675,52 @@ async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
         let Some(Status::Open(parts)) = status else {
             return;
         };
-        let Some(index) = parts.iter().position(|&(part, _)| part == source) else {
+        let Some(index) = parts.iter().position(|&(part, _)| part == incoming_htlc_id) else {
             return;
         };
-        if has_timed_out || is_unclaimable(&node, source) {
+        if has_timed_out || is_unclaimable(&node, incoming_htlc_id) {
             parts.remove(index);
-            return fail_part(&node, source, &MPP_TIMEOUT);
+            return fail_part(&node, incoming_htlc_id, &MPP_TIMEOUT);
         }
     }
 }
 
 fn get_height(node: &Node) -> u32 {
-    node.raise_to_voter_height(node.follower.get_height().unwrap_or(0))
+    node.raise_to_voter_height(node.chain_tracker.get_height().unwrap_or(0))
 }
 
 fn is_near_expiry(node: &Node, htlc: &Htlc, height: u32) -> bool {
     htlc.cltv_expiry.saturating_sub(height) < node.client.get_min_part_expiry_blocks()
 }
 
-/// Fails the HTLC `source` with `reason`, unless its expiry is too near, for which BOLT 4 requires
+/// Fails the HTLC `incoming_htlc_id` with `reason`, unless its expiry is too near, for which BOLT 4 requires
 /// `incorrect_or_unknown_payment_details`.
-fn refuse_part(node: &Arc<Node>, source: Source, reason: &Failure) {
+fn refuse_part(node: &Arc<Node>, incoming_htlc_id: IncomingHtlcId, reason: &Failure) {
     let height = get_height(node);
-    let reason = match node.client.find_part(source) {
+    let reason = match node.client.find_part(incoming_htlc_id) {
         Some(live) if is_near_expiry(node, &live.htlc, height) => {
             &Failure::for_incorrect_payment(live.htlc.amount_msat, height)
         }
         _ => reason,
     };
-    fail_part(node, source, reason);
+    fail_part(node, incoming_htlc_id, reason);
 }
 
-/// Fails the HTLC `source` once it has no hold, unless it is paid by then.
-fn fail_part(node: &Arc<Node>, source: Source, reason: &Failure) {
+/// Fails the HTLC `incoming_htlc_id` once it has no hold, unless it is paid by then.
+fn fail_part(node: &Arc<Node>, incoming_htlc_id: IncomingHtlcId, reason: &Failure) {
     let reason = FailureReason::Plain(reason.clone());
     let send_failure = move |node: &Node| {
-        node.set_failure_reason(source, reason);
-        node.send_outcome(source, Outcome::Released(Evidence::Certified));
+        node.set_failure_reason(incoming_htlc_id, reason);
+        node.send_outcome(incoming_htlc_id, Outcome::Released(Evidence::Certified));
     };
-    if node.receiver.fail_parts(&[source]).is_ok() {
+    if node.receiver.fail_parts(&[incoming_htlc_id]).is_ok() {
         return send_failure(node);
     }
     let node = node.clone();
     tokio::spawn(async move {
         if (node
             .receiver
-            .wait_to_fail_parts(&[source], PartStatus::is_held)
+            .wait_to_fail_parts(&[incoming_htlc_id], PartStatus::is_held)
             .await)
             .is_ok()
         {
@@ -704,11 +751,11 @@ mod tests {
         };
         assert!(!entry.accepts_payment_data(None));
         assert_eq!(list_verdicts(&entry), [true, true, false, false]);
-        let source = Source {
+        let incoming_htlc_id = IncomingHtlcId {
             slot: 1,
             htlc_id: 0,
         };
-        (entry.status, entry.promised_msat) = (Status::Open(vec![(source, 50)]), 101);
+        (entry.status, entry.promised_msat) = (Status::Open(vec![(incoming_htlc_id, 50)]), 101);
         assert_eq!(list_verdicts(&entry), [false, true, false, false]);
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use borsh::BorshDeserialize;
-use lnquorum_protocol::Source;
+use lnquorum_protocol::IncomingHtlcId;
 use lnquorum_storage::{Batch, Store};
 
 use crate::payment_store::{Record, TABLE};
@@ -14,7 +14,7 @@ type Parser = fn(&[u8]) -> io::Result<Vec<Record>>;
 
 const FILES: [(&str, Parser); 3] = [
     ("invoices-v1", parse_invoices),
-    ("receipts-v1", parse_receipts),
+    ("receipts-v1", parse_inbound_payments),
     ("payments-v1", parse_parts),
 ];
 
@@ -54,16 +54,16 @@ fn parse_invoices(bytes: &[u8]) -> io::Result<Vec<Record>> {
 }
 
 /// Each item is one HTLC. No preimage was released for a set of items that a crash truncated.
-fn parse_receipts(bytes: &[u8]) -> io::Result<Vec<Record>> {
-    let (mut records, mut sources) = (Vec::new(), Vec::new());
-    let items = decode_items::<([u8; 32], Source, u8, u8)>(bytes, 46)?;
-    for (payment_hash, source, part_index, part_count) in items {
-        sources.truncate(part_index.into());
-        sources.push(source);
-        if sources.len() == usize::from(part_count) {
-            records.push(Record::LegacyReceipt {
+fn parse_inbound_payments(bytes: &[u8]) -> io::Result<Vec<Record>> {
+    let (mut records, mut incoming_htlc_ids) = (Vec::new(), Vec::new());
+    let items = decode_items::<([u8; 32], IncomingHtlcId, u8, u8)>(bytes, 46)?;
+    for (payment_hash, incoming_htlc_id, part_index, part_count) in items {
+        incoming_htlc_ids.truncate(part_index.into());
+        incoming_htlc_ids.push(incoming_htlc_id);
+        if incoming_htlc_ids.len() == usize::from(part_count) {
+            records.push(Record::LegacyInboundPayment {
                 payment_hash,
-                sources: sources.clone(),
+                incoming_htlc_ids: incoming_htlc_ids.clone(),
             });
         }
     }
@@ -105,22 +105,22 @@ mod tests {
     fn migration_keeps_complete_records_and_can_be_repeated() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let write_file = |name, bytes: &[u8]| fs::write(directory.path().join(name), bytes);
-        let sources = [0, 1, 2].map(|htlc_id| Source { slot: 1, htlc_id });
+        let incoming_htlc_ids = [0, 1, 2].map(|htlc_id| IncomingHtlcId { slot: 1, htlc_id });
         let invoice = borsh::to_vec(&([1u8; 32], 5u64))?;
-        let receipts = [
-            ([7u8; 32], sources[0], 0u8, 2u8),
-            ([8; 32], sources[1], 0, 2),
-            ([8; 32], sources[2], 1, 2),
+        let inbound_payments = [
+            ([7u8; 32], incoming_htlc_ids[0], 0u8, 2u8),
+            ([8; 32], incoming_htlc_ids[1], 0, 2),
+            ([8; 32], incoming_htlc_ids[2], 1, 2),
         ];
         write_file("invoices-v1", &[&invoice[..], &[9; 33]].concat())?;
-        write_file("receipts-v1", &borsh::to_vec(&receipts)?)?;
+        write_file("receipts-v1", &borsh::to_vec(&inbound_payments)?)?;
         write_file(
             "payments-v1",
             &[PENDING, FULFILLED].map(encode_part).concat(),
         )?;
         let expected = [
             [vec![0], invoice].concat(),
-            borsh::to_vec(&(4u8, [8u8; 32], &sources[1..]))?,
+            borsh::to_vec(&(4u8, [8u8; 32], &incoming_htlc_ids[1..]))?,
             [vec![2], encode_part(FULFILLED)].concat(),
         ];
         assert_eq!(read_values(directory.path())?, expected);

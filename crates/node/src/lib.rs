@@ -33,7 +33,7 @@ mod reservations;
 mod resumption;
 mod rotation;
 mod routing;
-mod stalled_routes;
+mod stalled_circuits;
 mod standby;
 mod startup;
 #[cfg(test)]
@@ -52,9 +52,9 @@ pub use rotation::RotationHandle;
 pub use standby::{NodeStandby, reencode_standby_message};
 pub use startup::{NodeError, run_node};
 
-/// For the fuzzer: decodes `bytes` as an annotation and as a step's note, and encodes that note.
+/// For the fuzzer: decodes `bytes` as channel metadata and as a step's metadata, and encodes the latter.
 #[doc(hidden)]
-pub fn reencode_note(bytes: &[u8]) -> Option<Vec<u8>> {
-    channel::Annotation::decode(Some(bytes));
-    Some(channel::Note::decode(bytes)?.encode())
+pub fn reencode_step_metadata(bytes: &[u8]) -> Option<Vec<u8>> {
+    channel::ChannelMetadata::decode(Some(bytes));
+    Some(channel::StepMetadata::decode(bytes)?.encode())
 }

@@ -28,16 +28,16 @@ pub(crate) const HTLC_DEADLINE_REASON: &str = "an HTLC has reached its deadline"
 
 /// Notifies the unconfirmed channels of each new height at once, and of other changes in batches.
 pub(crate) async fn follow_ledger(node: Arc<Node>) {
-    let mut changes = node.follower.subscribe_changes();
+    let mut changes = node.chain_tracker.subscribe_changes();
     loop {
-        let height = node.follower.get_height();
+        let height = node.chain_tracker.get_height();
         mark_spent_channels(&node);
         node.ledger_changes.send_replace(());
         let deadline = Instant::now() + LEDGER_NOTIFICATION_INTERVAL;
         if changes.changed().await.is_err() {
             return;
         }
-        while node.follower.get_height() == height
+        while node.chain_tracker.get_height() == height
             && matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
         {}
     }
@@ -46,7 +46,7 @@ pub(crate) async fn follow_ledger(node: Arc<Node>) {
 /// Stops the funded channels whose closing transaction the view still searches for. The resolver
 /// reports a close only after that search, which can take hours.
 fn mark_spent_channels(node: &Node) {
-    for outpoint in node.follower.list_spend_searches() {
+    for outpoint in node.chain_tracker.list_spend_searches() {
         if let Some(handle) =
             (node.registry).find_by_id(&ChannelId::from_funding_outpoint(&outpoint))
             && let Some(channel) = &handle.get_state().channel
@@ -84,7 +84,7 @@ pub(crate) async fn follow_feerate(node: Arc<Node>) {
 
 pub(crate) async fn estimate_commitment_feerate(node: &Node) -> Option<u32> {
     let estimate = node
-        .follower
+        .chain_tracker
         .get_rpc()
         .estimate_feerate(COMMITMENT_TARGET_BLOCKS)
         .await
@@ -163,7 +163,7 @@ pub(crate) async fn relay_onchain_events(
             }
             OnChainEvent::HtlcFulfilled {
                 slot,
-                ticket,
+                offer_id,
                 backing,
                 preimage,
                 is_uncertain,
@@ -172,15 +172,15 @@ pub(crate) async fn relay_onchain_events(
                     true => Outcome::Forgotten,
                     false => Outcome::Fulfilled(preimage),
                 };
-                node.report_outcome(slot, ticket, backing, outcome);
+                node.report_outcome(slot, offer_id, backing, outcome);
             }
             OnChainEvent::HtlcFailed {
                 slot,
-                ticket,
+                offer_id,
                 backing,
                 evidence,
             } => {
-                node.report_outcome(slot, ticket, backing, Outcome::Released(evidence));
+                node.report_outcome(slot, offer_id, backing, Outcome::Released(evidence));
             }
             OnChainEvent::OutputSpent { .. } => {}
             OnChainEvent::Confirmed { slot, evidence } => {

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use bitcoin::constants::ChainHash;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, HtlcRefusal, PaymentReceiver};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, MAX_TIP_AGE_S, Settings, Slot, Source, Ticket};
+use lnquorum_protocol::{Backing, IncomingHtlcId, MAX_TIP_AGE_S, OfferId, Settings, Slot};
 use lnquorum_setup::NodeLimits;
 use tokio::sync::{broadcast, watch};
 
@@ -39,7 +39,7 @@ const TIP_AGE_MARGIN_S: u64 = 600;
 
 pub(crate) struct Node {
     pub client: Client,
-    pub follower: Follower,
+    pub chain_tracker: ChainTracker,
     pub onchain: OnChain,
     pub limits: NodeLimits,
     pub node_key: NodeKey,
@@ -63,7 +63,7 @@ pub(crate) struct Node {
     pub target_feerate_per_kw: AtomicU32,
     pub step_load: Arc<StepLoad>,
     pub update_gate: UpdateGate,
-    /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.
+    /// Slots whose circuits are not registered since the start. Until it is 0, no offer id is forgotten.
     pub unrebuilt_slot_count: AtomicUsize,
     /// Slots without a channel at the start, which a pending step may still open.
     pub unresumed_slot_count: AtomicUsize,
@@ -124,25 +124,29 @@ impl Node {
         let _ = self.events.send(event);
     }
 
-    /// Makes sure that the incoming HTLC `source` is claimed, also if this process is lost.
-    pub fn keep_preimage(&self, source: Source, preimage: [u8; 32]) {
-        self.onchain
-            .add_preimage(source.slot, Some(source.htlc_id), preimage);
-        self.client.record_preimage_if_unsettled(source, preimage);
+    /// Makes sure that the incoming HTLC `incoming_htlc_id` is claimed, also if this process is lost.
+    pub fn keep_preimage(&self, incoming_htlc_id: IncomingHtlcId, preimage: [u8; 32]) {
+        self.onchain.add_preimage(
+            incoming_htlc_id.slot,
+            Some(incoming_htlc_id.htlc_id),
+            preimage,
+        );
+        self.client
+            .record_preimage_if_unsettled(incoming_htlc_id, preimage);
     }
 
-    /// Tells the channel of the incoming HTLC `source` how to resolve it.
-    pub fn send_outcome(&self, source: Source, outcome: Outcome) {
-        if let Some(incoming) = self.registry.find_by_slot(source.slot) {
-            let htlc_id = source.htlc_id;
+    /// Tells the channel of the incoming HTLC `incoming_htlc_id` how to resolve it.
+    pub fn send_outcome(&self, incoming_htlc_id: IncomingHtlcId, outcome: Outcome) {
+        if let Some(incoming) = self.registry.find_by_slot(incoming_htlc_id.slot) {
+            let htlc_id = incoming_htlc_id.htlc_id;
             incoming.send_input(Input::Outcome { htlc_id, outcome });
         }
     }
 
-    /// Sets the `reason` that is sent if the incoming HTLC `source` is failed.
-    pub fn set_failure_reason(&self, source: Source, reason: FailureReason) {
-        if let Some(incoming) = self.registry.find_by_slot(source.slot) {
-            incoming.set_failure_reason(source.htlc_id, reason);
+    /// Sets the `reason` that is sent if the incoming HTLC `incoming_htlc_id` is failed.
+    pub fn set_failure_reason(&self, incoming_htlc_id: IncomingHtlcId, reason: FailureReason) {
+        if let Some(incoming) = self.registry.find_by_slot(incoming_htlc_id.slot) {
+            incoming.set_failure_reason(incoming_htlc_id.htlc_id, reason);
         }
     }
 
@@ -150,32 +154,38 @@ impl Node {
     pub fn report_failure_reason(
         &self,
         slot: Slot,
-        ticket: Ticket,
+        offer_id: OfferId,
         backing: Backing,
         reason: FailureReason,
     ) {
         match backing {
-            Backing::Forward(source) => self.set_failure_reason(source, reason),
+            Backing::Forward(incoming_htlc_id) => self.set_failure_reason(incoming_htlc_id, reason),
             Backing::Payment | Backing::DailyLimit => {
-                self.payments.record_failure_reason(slot, ticket, reason)
+                self.payments.record_failure_reason(slot, offer_id, reason)
             }
-            Backing::Probe => {}
+            Backing::PaddingHtlc => {}
         }
     }
 
     /// Tells what pays for an offered HTLC of `slot` how that HTLC ended. It can be repeated.
-    pub fn report_outcome(&self, slot: Slot, ticket: Ticket, backing: Backing, outcome: Outcome) {
+    pub fn report_outcome(
+        &self,
+        slot: Slot,
+        offer_id: OfferId,
+        backing: Backing,
+        outcome: Outcome,
+    ) {
         match backing {
-            Backing::Forward(source) => {
+            Backing::Forward(incoming_htlc_id) => {
                 if let Outcome::Fulfilled(preimage) = outcome {
-                    self.keep_preimage(source, preimage);
+                    self.keep_preimage(incoming_htlc_id, preimage);
                 }
-                self.send_outcome(source, outcome);
+                self.send_outcome(incoming_htlc_id, outcome);
             }
             Backing::Payment | Backing::DailyLimit => {
-                self.payments.report_outcome(slot, ticket, outcome)
+                self.payments.report_outcome(slot, offer_id, outcome)
             }
-            Backing::Probe => {}
+            Backing::PaddingHtlc => {}
         }
     }
 }
@@ -186,8 +196,11 @@ pub(crate) fn get_offer_height(node: &Node, settings: &Settings) -> Result<u32, 
         return Err(HtlcRefusal::Suspended);
     }
     (node.client.check_allowance_slot()).map_err(|_| HtlcRefusal::UnreservedAllowanceSlot)?;
-    let height = node.follower.get_height().ok_or(HtlcRefusal::StaleLedger)?;
-    let tip_time_s = node.follower.get_tip_time_s().unwrap_or(0);
+    let height = node
+        .chain_tracker
+        .get_height()
+        .ok_or(HtlcRefusal::StaleLedger)?;
+    let tip_time_s = node.chain_tracker.get_tip_time_s().unwrap_or(0);
     if node.client.get_time_s().saturating_sub(tip_time_s) > MAX_TIP_AGE_S - TIP_AGE_MARGIN_S {
         return Err(HtlcRefusal::OldTip);
     }
@@ -210,7 +223,7 @@ pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), Ht
 
 /// Tells whether `cltv_expiry` is below the lower bound of [`check_offer_expiry`].
 pub(crate) fn is_expiry_too_soon(node: &Node, cltv_expiry: u32) -> bool {
-    let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
+    let height = node.raise_to_voter_height(node.chain_tracker.get_height().unwrap_or(0));
     let margin_blocks = node.client.get_settings().limits.min_expiry_margin_blocks;
     cltv_expiry.saturating_sub(height) < margin_blocks.saturating_add(EXTRA_EXPIRY_MARGIN_BLOCKS)
 }

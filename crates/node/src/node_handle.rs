@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, HostLink, PaymentReceiver, StreamKind};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::{PAYMENT_SLOT, SlotState};
 use lnquorum_setup::NodeLimits;
@@ -32,7 +32,7 @@ use crate::replay_log::prune_replay_log;
 use crate::reservations::Reservations;
 use crate::resumption::spawn_resumption;
 use crate::rotation::UpdateGate;
-use crate::stalled_routes::resolve_stalled_routes;
+use crate::stalled_circuits::resolve_stalled_circuits;
 use crate::warming::warm_channels;
 
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
@@ -41,8 +41,8 @@ const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
 pub struct NodeParts {
     /// A client with a log.
     pub client: Client,
-    /// A follower that tracks both accounts.
-    pub follower: Follower,
+    /// A chain tracker that tracks both accounts.
+    pub chain_tracker: ChainTracker,
     /// The table `[node.limits]`.
     pub limits: NodeLimits,
     /// What the store of payments has.
@@ -65,13 +65,13 @@ impl NodeHandle {
     pub fn start(parts: NodeParts) -> Self {
         let (onchain, onchain_events) = OnChain::start(
             Arc::new(parts.client.clone()),
-            parts.follower.clone(),
+            parts.chain_tracker.clone(),
             OnChainConfig::for_node(),
         );
         let node = Arc::new(Node {
             receiver: PaymentReceiver::new(parts.client.clone()),
             client: parts.client,
-            follower: parts.follower,
+            chain_tracker: parts.chain_tracker,
             onchain,
             node_key: parts.node_key.clone(),
             registry: Registry::default(),
@@ -118,7 +118,7 @@ impl NodeHandle {
             tokio::spawn(data_log::run_writer(node.clone()));
             tokio::spawn(restore_recorded_preimages(node.clone()));
             tokio::spawn(receive_payments(node.clone()));
-            tokio::spawn(resolve_stalled_routes(node.clone()));
+            tokio::spawn(resolve_stalled_circuits(node.clone()));
             tokio::spawn(prune_replay_log(node.clone()));
             tokio::spawn(warm_channels(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));
@@ -193,7 +193,7 @@ impl NodeHandle {
 }
 
 impl Node {
-    /// Registers every channel before any starts, so that each finds the targets of its routes.
+    /// Registers every channel before any starts, so that each finds the targets of its circuits.
     fn start_channels(self: &Arc<Self>) {
         let states = self.client.list_states();
         self.accounting.inherit_channels(&states);

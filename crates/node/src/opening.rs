@@ -21,7 +21,9 @@ use tokio::time::timeout;
 
 pub(crate) use self::batch::open_batch;
 pub(crate) use self::funder::{open_channel, parse_feerate};
-use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse_peer_signatures};
+use crate::channel::{
+    ChannelTask, StepMetadata, build_wire_signature, parse_nonce, parse_peer_signatures,
+};
 use crate::control::ControlError;
 use crate::negotiation::Negotiation;
 use crate::node::Node;
@@ -123,9 +125,12 @@ async fn accept_channel(
         .begin_opening(channel_id)
         .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
     negotiation.add_channel_id(node, channel_id)?;
-    (node.follower.get_rpc().check_new_funding(funding_outpoint))
-        .await
-        .map_err(lnquorum_client::ClientError::Rejected)?;
+    (node
+        .chain_tracker
+        .get_rpc()
+        .check_new_funding(funding_outpoint))
+    .await
+    .map_err(lnquorum_client::ClientError::Rejected)?;
     let opening = Opening {
         peer_id: connection.peer_id,
         open_height,
@@ -157,7 +162,7 @@ async fn accept_channel(
             node.clone(),
             handle,
             connection.clone(),
-            Note::default(),
+            StepMetadata::default(),
             false,
         );
     }
@@ -211,7 +216,7 @@ async fn submit_opening(
     let request = StepRequest {
         slot: slot.state.slot,
         operations,
-        note: Note::default().encode(),
+        step_metadata: StepMetadata::default().encode(),
         peer_nonce: Some(peer_nonce),
     };
     let result = node.client.submit(request).await;
@@ -245,7 +250,7 @@ fn build_first_signing() -> Operation {
 fn build_first_hold(signature: &PartialSignatureWithNonce) -> Result<Operation, ControlError> {
     let signatures = parse_peer_signatures(signature, Vec::new())
         .map_err(|error| ControlError::Refused(error.to_string()))?;
-    Ok(Operation::HoldLocal {
+    Ok(Operation::StoreLocalCommitment {
         number: 0,
         updates: Vec::new(),
         signatures,
@@ -320,14 +325,14 @@ fn check_channel_type(
 }
 
 async fn get_open_height(node: &Node) -> Result<u32, ControlError> {
-    if node.follower.get_height().is_none() {
+    if node.chain_tracker.get_height().is_none() {
         let _ = timeout(
             crate::monitor::QUORUM_GRACE_PERIOD,
-            node.follower.wait_until_synced(),
+            node.chain_tracker.wait_until_synced(),
         )
         .await;
     }
-    node.follower
+    node.chain_tracker
         .get_height()
         .map(|height| node.client.select_open_height(height))
         .ok_or_else(|| ControlError::Unavailable("the ledger view is stale".into()))

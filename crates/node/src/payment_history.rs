@@ -5,7 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Backing, PaymentFilter, PaymentRecord, Route, Slot, SlotState, Ticket};
+use lnquorum_protocol::{
+    Backing, OfferId, PaymentCircuit, PaymentFilter, PaymentRecord, Slot, SlotState,
+};
 use parking_lot::Mutex;
 
 use crate::channel::{Offer, Outcome};
@@ -37,12 +39,12 @@ pub(crate) struct Coverage {
     missed_hashes: PaymentFilter,
 }
 
-pub(crate) type PartKey = ([u8; 32], Slot, Ticket);
+pub(crate) type PartKey = ([u8; 32], Slot, OfferId);
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Part {
     payment_hash: [u8; 32],
-    route: Route,
+    circuit: PaymentCircuit,
     is_approved: bool,
     status: PartStatus,
     /// Zeros unless the part is fulfilled.
@@ -139,7 +141,7 @@ impl PaymentHistory {
         for record in records.iter() {
             let part = Part {
                 payment_hash: record.payment_hash,
-                route: record.route,
+                circuit: record.circuit,
                 is_approved: record.is_approved,
                 status: (record.preimage).map_or(PartStatus::Pending, |_| PartStatus::Fulfilled),
                 preimage: record.preimage.unwrap_or_default(),
@@ -192,7 +194,7 @@ impl PaymentHistory {
     pub(crate) fn start_payment(
         &self,
         payment_hash: [u8; 32],
-        certified_parts: &[(Slot, Ticket)],
+        certified_parts: &[(Slot, OfferId)],
         is_approved: bool,
     ) -> Result<PaymentGuard<'_>, RepeatedPayment> {
         if !self.active_hashes.lock().insert(payment_hash) {
@@ -200,12 +202,12 @@ impl PaymentHistory {
         }
         let (guard, parts) = (PaymentGuard(self, payment_hash), self.parts.lock());
         let find_part = |status| {
-            (parts.range((payment_hash, 0, 0)..=(payment_hash, Slot::MAX, Ticket::MAX)))
+            (parts.range((payment_hash, 0, 0)..=(payment_hash, Slot::MAX, OfferId::MAX)))
                 .find(|(_, part)| part.status == status)
         };
         let is_unknown = find_part(PartStatus::Unknown).is_some()
             || (certified_parts.iter())
-                .any(|&(slot, ticket)| !parts.contains_key(&(payment_hash, slot, ticket)));
+                .any(|&(slot, offer_id)| !parts.contains_key(&(payment_hash, slot, offer_id)));
         if let Some((_, part)) = find_part(PartStatus::Fulfilled) {
             Err(RepeatedPayment::Paid(part.preimage))
         } else if (find_part(PartStatus::Pending).or(find_part(PartStatus::Proposed))).is_some() {
@@ -217,15 +219,19 @@ impl PaymentHistory {
         }
     }
 
-    /// Tells whether the part of `payment_hash` on `route` is known to have failed.
-    pub(crate) fn is_part_failed(&self, payment_hash: [u8; 32], route: &Route) -> bool {
-        self.find_status(payment_hash, route) == Some(PartStatus::Failed)
+    /// Tells whether the part of `payment_hash` on `circuit` is known to have failed.
+    pub(crate) fn is_part_failed(&self, payment_hash: [u8; 32], circuit: &PaymentCircuit) -> bool {
+        self.find_status(payment_hash, circuit) == Some(PartStatus::Failed)
     }
 
     /// Notes which parts from before the start the voters may have recorded. Call it before slot 0 is resumed.
-    pub(crate) fn mark_recorded_parts(&self, may_have_record: impl Fn([u8; 32], Route) -> bool) {
+    pub(crate) fn mark_recorded_parts(
+        &self,
+        may_have_record: impl Fn([u8; 32], PaymentCircuit) -> bool,
+    ) {
         for part in self.parts.lock().values_mut() {
-            if part.status == PartStatus::Proposed && may_have_record(part.payment_hash, part.route)
+            if part.status == PartStatus::Proposed
+                && may_have_record(part.payment_hash, part.circuit)
             {
                 part.status = PartStatus::Pending;
             }
@@ -233,25 +239,33 @@ impl PaymentHistory {
     }
 
     /// Tells whether the voters lacked that part's record at the start, so that no process has offered it.
-    pub(crate) fn is_part_unrecorded(&self, payment_hash: [u8; 32], route: &Route) -> bool {
-        self.find_status(payment_hash, route) == Some(PartStatus::Proposed)
+    pub(crate) fn is_part_unrecorded(
+        &self,
+        payment_hash: [u8; 32],
+        circuit: &PaymentCircuit,
+    ) -> bool {
+        self.find_status(payment_hash, circuit) == Some(PartStatus::Proposed)
     }
 
-    fn find_status(&self, payment_hash: [u8; 32], route: &Route) -> Option<PartStatus> {
-        let key = (payment_hash, route.slot, route.ticket);
+    fn find_status(&self, payment_hash: [u8; 32], circuit: &PaymentCircuit) -> Option<PartStatus> {
+        let key = (payment_hash, circuit.slot, circuit.offer_id);
         Some(self.parts.lock().get(&key)?.status)
     }
 
-    /// Returns the preimage of the part of `payment_hash` on `route`, if it is fulfilled.
-    pub(crate) fn find_preimage(&self, payment_hash: [u8; 32], route: &Route) -> Option<[u8; 32]> {
-        let key = (payment_hash, route.slot, route.ticket);
+    /// Returns the preimage of the part of `payment_hash` on `circuit`, if it is fulfilled.
+    pub(crate) fn find_preimage(
+        &self,
+        payment_hash: [u8; 32],
+        circuit: &PaymentCircuit,
+    ) -> Option<[u8; 32]> {
+        let key = (payment_hash, circuit.slot, circuit.offer_id);
         self.parts.lock().get(&key)?.to_record().preimage
     }
 
     /// Lists the parts of `payment_hash` that are not known to have failed.
     pub(crate) fn list_records(&self, payment_hash: [u8; 32]) -> Vec<PaymentRecord> {
         let parts = self.parts.lock();
-        (parts.range((payment_hash, 0, 0)..=(payment_hash, Slot::MAX, Ticket::MAX)))
+        (parts.range((payment_hash, 0, 0)..=(payment_hash, Slot::MAX, OfferId::MAX)))
             .filter(|(_, part)| part.status != PartStatus::Failed)
             .map(|(_, part)| part.to_record())
             .collect()
@@ -265,15 +279,15 @@ impl PaymentHistory {
             .collect()
     }
 
-    /// Returns the routing fee in the amount of the part of `payment_hash` with `ticket` on `slot`. It is
+    /// Returns the routing fee in the amount of the part of `payment_hash` with `offer_id` on `slot`. It is
     /// `None` for a part to a peer, and for one that only the voters' records have.
     pub(crate) fn find_fee_msat(
         &self,
         payment_hash: [u8; 32],
         slot: Slot,
-        ticket: Ticket,
+        offer_id: OfferId,
     ) -> Option<u64> {
-        (self.fees_msat.lock().get(&(payment_hash, slot, ticket))).copied()
+        (self.fees_msat.lock().get(&(payment_hash, slot, offer_id))).copied()
     }
 
     /// Records `offer`, whose amount includes `fee_msat`, durably. No channel may get it before.
@@ -343,7 +357,7 @@ pub(crate) fn build_record(offer: &Offer, preimage: Option<[u8; 32]>) -> Payment
 /// Returns the offer of `record`. It has no onion, so no channel offers it anew.
 pub(crate) fn build_resumed_offer(record: PaymentRecord) -> Offer {
     Offer {
-        route: record.route,
+        circuit: record.circuit,
         backing: match record.is_approved {
             true => Backing::Payment,
             false => Backing::DailyLimit,
@@ -372,7 +386,7 @@ impl Part {
     fn to_record(self) -> PaymentRecord {
         PaymentRecord {
             payment_hash: self.payment_hash,
-            route: self.route,
+            circuit: self.circuit,
             is_approved: self.is_approved,
             preimage: (self.status == PartStatus::Fulfilled).then_some(self.preimage),
         }
@@ -381,7 +395,7 @@ impl Part {
     fn from_offer(offer: &Offer) -> Self {
         Self {
             payment_hash: offer.payment_hash,
-            route: offer.route,
+            circuit: offer.circuit,
             is_approved: offer.backing == Backing::Payment,
             status: PartStatus::Pending,
             preimage: [0; 32],
@@ -389,7 +403,7 @@ impl Part {
     }
 
     pub fn get_key(&self) -> PartKey {
-        (self.payment_hash, self.route.slot, self.route.ticket)
+        (self.payment_hash, self.circuit.slot, self.circuit.offer_id)
     }
 }
 
@@ -430,10 +444,10 @@ mod tests {
                 .start_payment([1; 32], certified_parts, is_approved)
                 .err()
         };
-        let build_offer = |ticket| Offer {
-            route: Route {
+        let build_offer = |offer_id| Offer {
+            circuit: PaymentCircuit {
                 slot: 1,
-                ticket,
+                offer_id,
                 amount_msat: 5,
                 cltv_expiry: 6,
             },

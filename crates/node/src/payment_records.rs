@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_client::{ClientError, StepRequest};
-use lnquorum_protocol::{Evidence, Operation, PAYMENT_SLOT, PaymentRecord, PaymentRecords, Route};
+use lnquorum_protocol::{
+    Evidence, Operation, PAYMENT_SLOT, PaymentCircuit, PaymentRecord, PaymentRecords,
+};
 
 use crate::channel::{Offer, Outcome};
 use crate::node::Node;
@@ -24,9 +26,10 @@ pub(crate) fn get_records(node: &Node) -> PaymentRecords {
 /// once it is certified, and is [`Outcome::Forgotten`] if the voters refuse it: their ledgers can show
 /// a claim that the node's has missed.
 pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcome) -> Outcome {
-    let (history, payment_hash, route) = (&node.payment_history, offer.payment_hash, offer.route);
-    let certified = get_records(node).find_record(payment_hash, route);
-    if let Some(preimage) = history.find_preimage(payment_hash, &route) {
+    let (history, payment_hash, circuit) =
+        (&node.payment_history, offer.payment_hash, offer.circuit);
+    let certified = get_records(node).find_record(payment_hash, circuit);
+    if let Some(preimage) = history.find_preimage(payment_hash, &circuit) {
         let record = build_record(offer, Some(preimage));
         if certified != Some(record) {
             certify_records(node, &[record]).await;
@@ -36,11 +39,11 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
     let state = node.client.get_state(PAYMENT_SLOT);
     let mut entries = (state.iter()).filter_map(|state| state.payments.find_entry(&payment_hash));
     let needs_unroute = matches!(reported, Outcome::Released(Evidence::Certified))
-        && entries.any(|entry| entry.parts.contains(&route));
-    let is_failed = history.is_part_failed(payment_hash, &route)
-        || get_records(node).is_part_failed(payment_hash, route.slot, route.ticket);
+        && entries.any(|entry| entry.parts.contains(&circuit));
+    let is_failed = history.is_part_failed(payment_hash, &circuit)
+        || get_records(node).is_part_failed(payment_hash, circuit.slot, circuit.offer_id);
     // No other host knew such a part, so none has kept the channel's evidence that it was never offered.
-    let is_unrecorded = history.is_part_unrecorded(payment_hash, &route);
+    let is_unrecorded = history.is_part_unrecorded(payment_hash, &circuit);
     let mut outcome = match reported {
         Outcome::Forgotten if is_failed || is_unrecorded => Outcome::Released(Evidence::Certified),
         _ => reported,
@@ -50,29 +53,29 @@ pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcom
     {
         let mut operations = vec![Operation::ReleasePaymentRecord {
             payment_hash,
-            route,
+            circuit,
             is_failed: true,
         }];
         operations.extend(needs_unroute.then_some(Operation::UnroutePayment {
             payment_hash,
-            route,
+            circuit,
         }));
         // The voters match a claim by its hash, so that of another part on the channel blocks the
         // failure. That part's preimage keeps the hash from being paid again.
         let is_claim_explained = || {
             (is_failed || matches!(reported, Outcome::Released(Evidence::Ledger { .. })))
                 && (history.list_records(payment_hash).iter())
-                    .any(|other| other.route.slot == route.slot && other.preimage.is_some())
+                    .any(|other| other.circuit.slot == circuit.slot && other.preimage.is_some())
         };
         if let Err(error) = submit_with_retries(node, operations).await
             && !is_claim_explained()
         {
-            tracing::warn!(route.slot, %error, "the voters refuse the failure of a payment's part");
+            tracing::warn!(circuit.slot, %error, "the voters refuse the failure of a payment's part");
             outcome = Outcome::Forgotten;
         }
     }
     // A rotation can void a certificate that only this process has, and the channel forgets its
-    // evidence of the failure once the caller drops the ticket.
+    // evidence of the failure once the caller drops the offer id.
     while matches!(outcome, Outcome::Released(_))
         && (node.client.store_state_on_quorum(PAYMENT_SLOT).await)
             .is_err_and(|error| error.is_retryable())
@@ -105,18 +108,18 @@ pub(crate) fn count_uncertified_records(node: &Node) -> usize {
 fn list_uncertified_records(node: &Node) -> Vec<PaymentRecord> {
     let records = get_records(node);
     let mut missing = node.payment_history.list_paid_records();
-    missing.retain(|paid| !may_have_record(&records, paid.payment_hash, paid.route));
-    missing.sort_by_key(|paid| paid.route.cltv_expiry);
+    missing.retain(|paid| !may_have_record(&records, paid.payment_hash, paid.circuit));
+    missing.sort_by_key(|paid| paid.circuit.cltv_expiry);
     missing
 }
 
-/// Tells whether the voters have a record of the part on `route` that has not failed, or may have evicted one.
+/// Tells whether the voters have a record of the part on `circuit` that has not failed, or may have evicted one.
 pub(crate) fn may_have_record(
     records: &PaymentRecords,
     payment_hash: [u8; 32],
-    route: Route,
+    circuit: PaymentCircuit,
 ) -> bool {
-    records.find_record(payment_hash, route).is_some()
+    records.find_record(payment_hash, circuit).is_some()
         || (records.get_evicted()).is_some_and(|evicted| evicted.filter.may_contain(&payment_hash))
 }
 
@@ -150,7 +153,7 @@ pub(crate) async fn submit_table_step(
         .submit(StepRequest {
             slot: PAYMENT_SLOT,
             operations,
-            note: Vec::new(),
+            step_metadata: Vec::new(),
             peer_nonce: None,
         })
         .await?;

@@ -1,4 +1,4 @@
-//! The durable records of the node's invoices, their receipts, its own payments, its routing fees, its peers'
+//! The durable records of the node's invoices, their inbound payment records, its own payments, its routing fees, its peers'
 //! addresses and its close requests. [`crate::Accounting`] has the other tables of the store.
 
 mod replacement;
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_protocol::{Slot, Source};
+use lnquorum_protocol::{IncomingHtlcId, Slot};
 use lnquorum_storage::{Batch, StorageError, Store, Table, Watermark};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, RwLockWriteGuard, SetOnce};
@@ -70,9 +70,9 @@ pub(crate) enum Record {
         amount_msat: u64,
     },
     /// The only HTLCs that get an invoice's preimage. Without any, the invoice is open.
-    Receipt {
+    InboundPayment {
         payment_hash: [u8; 32],
-        sources: Vec<Source>,
+        incoming_htlc_ids: Vec<IncomingHtlcId>,
     },
     Part(Part),
     /// The default if `channel_id` is `None`. Without `policy`, the channel has the default.
@@ -80,10 +80,10 @@ pub(crate) enum Record {
         channel_id: Option<ChannelId>,
         policy: Option<FeePolicy>,
     },
-    /// A receipt of formats 1 to 3, which fulfilled parts before the voters had the preimage.
-    LegacyReceipt {
+    /// An inbound payment record of formats 1 to 3, which fulfilled parts before the voters had the preimage.
+    LegacyInboundPayment {
         payment_hash: [u8; 32],
-        sources: Vec<Source>,
+        incoming_htlc_ids: Vec<IncomingHtlcId>,
     },
     Coverage(Coverage),
     /// Raises the sequence of the [`Coverage`], without a copy of its filter.
@@ -110,11 +110,11 @@ pub(crate) enum Record {
     },
 }
 
-/// The order of the variants makes an invoice load before its receipt.
+/// The order of the variants makes an invoice load before its inbound payment record.
 #[derive(BorshSerialize)]
 enum RecordKey {
     Invoice([u8; 32]),
-    Receipt([u8; 32]),
+    InboundPayment([u8; 32]),
     Part(PartKey),
     FeePolicy(Option<ChannelId>),
     Coverage,
@@ -439,8 +439,9 @@ impl Record {
             Self::Invoice { preimage, .. } | Self::Bolt11Invoice { preimage, .. } => {
                 RecordKey::Invoice(compute_payment_hash(preimage))
             }
-            Self::Receipt { payment_hash, .. } | Self::LegacyReceipt { payment_hash, .. } => {
-                RecordKey::Receipt(*payment_hash)
+            Self::InboundPayment { payment_hash, .. }
+            | Self::LegacyInboundPayment { payment_hash, .. } => {
+                RecordKey::InboundPayment(*payment_hash)
             }
             Self::InvoiceOutcome { payment_hash, .. } => RecordKey::InvoiceOutcome(*payment_hash),
             Self::PartFee { key, .. } => RecordKey::PartFee(*key),
@@ -477,12 +478,14 @@ impl Record {
     }
 
     /// Tells whether the outbox takes the record. The step that records a part gives the voters that part and
-    /// its fee anyway, and a late empty receipt would reopen a paid invoice.
+    /// its fee anyway, and a late empty inbound payment record would reopen a paid invoice.
     pub fn is_published(&self) -> bool {
         match self {
             Self::Part(part) => !part.is_pending(),
             Self::PartFee { .. } => false,
-            Self::Receipt { sources, .. } => !sources.is_empty(),
+            Self::InboundPayment {
+                incoming_htlc_ids, ..
+            } => !incoming_htlc_ids.is_empty(),
             _ => true,
         }
     }
@@ -511,14 +514,14 @@ impl Record {
     /// Returns the hash of the invoice that this record closes.
     pub fn get_paid_hash(&self) -> Option<[u8; 32]> {
         match self {
-            Self::Receipt {
+            Self::InboundPayment {
                 payment_hash,
-                sources,
+                incoming_htlc_ids,
             }
-            | Self::LegacyReceipt {
+            | Self::LegacyInboundPayment {
                 payment_hash,
-                sources,
-            } => (!sources.is_empty()).then_some(*payment_hash),
+                incoming_htlc_ids,
+            } => (!incoming_htlc_ids.is_empty()).then_some(*payment_hash),
             _ => None,
         }
     }
@@ -531,7 +534,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn store_from_before_a_receipt_is_an_error_that_names_it() -> io::Result<()> {
+    async fn store_from_before_an_inbound_payment_is_an_error_that_names_it() -> io::Result<()> {
         let (old, current) = (tempfile::tempdir()?, tempfile::tempdir()?);
         let preimage = [1; 32];
         for directory in [&old, &current] {
@@ -541,14 +544,14 @@ mod tests {
             };
             (Arc::new(PaymentStore::open(directory.path())?).write_record(invoice)).await?;
         }
-        let receipt = Record::Receipt {
+        let inbound_payment = Record::InboundPayment {
             payment_hash: compute_payment_hash(&preimage),
-            sources: vec![Source {
+            incoming_htlc_ids: vec![IncomingHtlcId {
                 slot: 1,
                 htlc_id: 0,
             }],
         };
-        (Arc::new(PaymentStore::open(current.path())?).write_record(receipt)).await?;
+        (Arc::new(PaymentStore::open(current.path())?).write_record(inbound_payment)).await?;
         assert_eq!(PaymentStore::open(current.path())?.read_records()?.len(), 2);
 
         let store_path = current.path().join(STORE_DIRECTORY);

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lnquorum_protocol::{
-    Approval, Backing, Evidence, MAX_PAYMENT_COUNT, Operation, PAYMENT_SLOT, PaymentEntry,
-    PaymentRecord, Route, Rule, Slot, Ticket, Violation, check_expiry,
+    Approval, Backing, Evidence, MAX_PAYMENT_COUNT, OfferId, Operation, PAYMENT_SLOT,
+    PaymentCircuit, PaymentEntry, PaymentRecord, Rule, Slot, Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -36,12 +36,12 @@ const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Payments {
-    waiters: Mutex<HashMap<(Slot, Ticket), oneshot::Sender<Outcome>>>,
+    waiters: Mutex<HashMap<(Slot, OfferId), oneshot::Sender<Outcome>>>,
     /// The outcomes that were reported without a waiter before `is_resumed`. The resolver reports
     /// each only once. It is locked after `waiters`.
-    early_outcomes: Mutex<HashMap<(Slot, Ticket), Outcome>>,
+    early_outcomes: Mutex<HashMap<(Slot, OfferId), Outcome>>,
     /// The cause for each part with a waiter that the devices or the peer have refused.
-    refusals: Mutex<HashMap<(Slot, Ticket), FailureCause>>,
+    refusals: Mutex<HashMap<(Slot, OfferId), FailureCause>>,
     /// Concurrent rebalances would compete for the daily limit.
     rebalance_lock: tokio::sync::Mutex<()>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
@@ -59,38 +59,38 @@ enum FailureCause {
 }
 
 impl Payments {
-    /// Keeps `violation` for the caller that waits for the part with `ticket`, if there is one.
-    pub fn record_refusal(&self, slot: Slot, ticket: Ticket, violation: &Violation) {
-        self.insert_refusal(slot, ticket, FailureCause::Devices(violation.clone()));
+    /// Keeps `violation` for the caller that waits for the part with `offer_id`, if there is one.
+    pub fn record_refusal(&self, slot: Slot, offer_id: OfferId, violation: &Violation) {
+        self.insert_refusal(slot, offer_id, FailureCause::Devices(violation.clone()));
     }
 
     /// Keeps the peer's `reason` likewise.
-    pub fn record_failure_reason(&self, slot: Slot, ticket: Ticket, reason: FailureReason) {
-        self.insert_refusal(slot, ticket, FailureCause::Peer(reason));
+    pub fn record_failure_reason(&self, slot: Slot, offer_id: OfferId, reason: FailureReason) {
+        self.insert_refusal(slot, offer_id, FailureCause::Peer(reason));
     }
 
-    fn insert_refusal(&self, slot: Slot, ticket: Ticket, cause: FailureCause) {
+    fn insert_refusal(&self, slot: Slot, offer_id: OfferId, cause: FailureCause) {
         let waiters = self.waiters.lock();
-        if waiters.contains_key(&(slot, ticket)) {
-            self.refusals.lock().insert((slot, ticket), cause);
+        if waiters.contains_key(&(slot, offer_id)) {
+            self.refusals.lock().insert((slot, offer_id), cause);
         }
     }
 
-    pub fn report_outcome(&self, slot: Slot, ticket: Ticket, outcome: Outcome) {
+    pub fn report_outcome(&self, slot: Slot, offer_id: OfferId, outcome: Outcome) {
         let mut waiters = self.waiters.lock();
-        if let Some(waiter) = waiters.remove(&(slot, ticket)) {
+        if let Some(waiter) = waiters.remove(&(slot, offer_id)) {
             let _ = waiter.send(outcome);
         } else if !*self.is_resumed.borrow() {
             let mut outcomes = self.early_outcomes.lock();
-            if !matches!(outcomes.get(&(slot, ticket)), Some(Outcome::Fulfilled(_))) {
-                outcomes.insert((slot, ticket), outcome);
+            if !matches!(outcomes.get(&(slot, offer_id)), Some(Outcome::Fulfilled(_))) {
+                outcomes.insert((slot, offer_id), outcome);
             }
         }
     }
 
-    /// Returns the receiver for the outcome of the part on `route`.
-    fn register_waiter(&self, route: &Route) -> oneshot::Receiver<Outcome> {
-        let (key, (sender, receiver)) = ((route.slot, route.ticket), oneshot::channel());
+    /// Returns the receiver for the outcome of the part on `circuit`.
+    fn register_waiter(&self, circuit: &PaymentCircuit) -> oneshot::Receiver<Outcome> {
+        let (key, (sender, receiver)) = ((circuit.slot, circuit.offer_id), oneshot::channel());
         let mut waiters = self.waiters.lock();
         match self.early_outcomes.lock().remove(&key) {
             Some(outcome) => drop(sender.send(outcome)),
@@ -211,19 +211,20 @@ fn build_receipt(
     let (mut sent_msat, mut paid_msat, mut part_count) = (0u64, 0u64, 0);
     // The voters' records lack the fees, so a host that has only those counts the fees as paid to the payee.
     let mut unknown_fee_limit_msat = 0;
-    for PaymentRecord { route, .. } in records.iter().filter(|record| record.preimage.is_some()) {
+    for PaymentRecord { circuit, .. } in records.iter().filter(|record| record.preimage.is_some()) {
         // A record names only the first channel of its part.
-        let is_payee_channel = (node.registry.find_by_slot(route.slot))
+        let is_payee_channel = (node.registry.find_by_slot(circuit.slot))
             .is_some_and(|channel| channel.setup.peer_id == order.destination.payee_id);
-        let fee_msat = (node.payment_history).find_fee_msat(payment_hash, route.slot, route.ticket);
+        let fee_msat =
+            (node.payment_history).find_fee_msat(payment_hash, circuit.slot, circuit.offer_id);
         match (fee_msat, is_payee_channel) {
             (None, true) => {}
             _ if order.invoice.is_none() => continue,
             (None, false) => unknown_fee_limit_msat = order.fee_limit_msat,
             (Some(_), _) => {}
         }
-        sent_msat = sent_msat.saturating_add(route.amount_msat);
-        paid_msat = paid_msat.saturating_add(route.amount_msat - fee_msat.unwrap_or(0));
+        sent_msat = sent_msat.saturating_add(circuit.amount_msat);
+        paid_msat = paid_msat.saturating_add(circuit.amount_msat - fee_msat.unwrap_or(0));
         part_count += 1;
     }
     let recipient = if order.invoice.is_some() {
@@ -265,13 +266,13 @@ fn check_approved_parts(node: &Node, payment_hash: [u8; 32]) -> Result<(), Contr
     let entries = (state.iter()).filter_map(|state| state.payments.find_entry(&payment_hash));
     // The history outlasts the voters' records, but lacks a failure that another host has certified.
     let mut stored = node.payment_history.list_records(payment_hash);
-    stored.retain(|PaymentRecord { route, .. }| {
-        !records.is_part_failed(payment_hash, route.slot, route.ticket)
+    stored.retain(|PaymentRecord { circuit, .. }| {
+        !records.is_part_failed(payment_hash, circuit.slot, circuit.offer_id)
     });
-    let mut routes = (records.list_records(payment_hash).chain(stored))
-        .filter_map(|record| record.is_approved.then_some(record.route))
+    let mut circuits = (records.list_records(payment_hash).chain(stored))
+        .filter_map(|record| record.is_approved.then_some(record.circuit))
         .chain(entries.flat_map(|entry| entry.parts.iter().copied()));
-    if routes.all(|route| node.payment_history.is_part_failed(payment_hash, &route)) {
+    if circuits.all(|circuit| node.payment_history.is_part_failed(payment_hash, &circuit)) {
         return Ok(());
     }
     Err(ControlError::Pending(
@@ -289,11 +290,11 @@ async fn release_unknown_parts(
     approval_result: Result<(), ControlError>,
 ) -> Result<(), ControlError> {
     let operations: Vec<_> = (get_records(node).list_records(payment_hash))
-        .filter(|record| !(node.payment_history).is_part_failed(payment_hash, &record.route))
+        .filter(|record| !(node.payment_history).is_part_failed(payment_hash, &record.circuit))
         .map(
-            |PaymentRecord { route, .. }| Operation::ReleasePaymentRecord {
+            |PaymentRecord { circuit, .. }| Operation::ReleasePaymentRecord {
                 payment_hash,
-                route,
+                circuit,
                 is_failed: false,
             },
         )
@@ -323,11 +324,11 @@ async fn wait_until_resumed(node: &Node) -> Result<(), ControlError> {
 
 /// Lists the parts of `payment_hash` that the approved payments, the records and the charges have.
 /// They stand in for a history that was lost, or is on another host.
-fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Ticket)> {
+fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, OfferId)> {
     let state = node.client.get_state(PAYMENT_SLOT);
     let entry = (state.iter()).filter_map(|state| state.payments.find_entry(payment_hash));
     let mut parts: Vec<_> = (entry.flat_map(|entry| &entry.parts))
-        .map(|route| (route.slot, route.ticket))
+        .map(|circuit| (circuit.slot, circuit.offer_id))
         .collect();
     let table = node.client.get_allowance_table();
     let records = get_records(node);
@@ -335,11 +336,11 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
     parts.extend(
         (table.charges.list_payment_parts(*payment_hash))
             .map(|(part, _)| part)
-            .filter(|&(slot, ticket)| !records.is_part_failed(*payment_hash, slot, ticket)),
+            .filter(|&(slot, offer_id)| !records.is_part_failed(*payment_hash, slot, offer_id)),
     );
     parts.extend(
         (records.list_records(*payment_hash))
-            .map(|record| (record.route.slot, record.route.ticket)),
+            .map(|record| (record.circuit.slot, record.circuit.offer_id)),
     );
     parts
 }
@@ -349,27 +350,27 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
 pub(crate) async fn resume_payments(node: Arc<Node>) {
     let recovered = get_records(&node);
     (node.payment_history)
-        .mark_recorded_parts(|hash, route| may_have_record(&recovered, hash, route));
+        .mark_recorded_parts(|hash, circuit| may_have_record(&recovered, hash, circuit));
     let mut resumed_parts = BTreeSet::new();
     let mut resume_part = |offer: Offer| {
-        let Route { slot, ticket, .. } = offer.route;
+        let PaymentCircuit { slot, offer_id, .. } = offer.circuit;
         if let Some(channel) = node.registry.find_by_slot(slot)
-            && resumed_parts.insert((slot, ticket))
+            && resumed_parts.insert((slot, offer_id))
         {
-            channel.retain_ticket(ticket);
+            channel.retain_offer_id(offer_id);
             node.payment_history.restore_offer(&offer);
-            let (node, receiver) = (node.clone(), node.payments.register_waiter(&offer.route));
+            let (node, receiver) = (node.clone(), node.payments.register_waiter(&offer.circuit));
             tokio::spawn(async move { drop(finish_part(&node, &channel, offer, receiver).await) });
         }
     };
     (node.payment_history.list_pending_offers().into_iter()).for_each(&mut resume_part);
     for state in node.client.list_states() {
         for live in state.channel.iter().flat_map(|channel| &channel.htlcs) {
-            if let Some((ticket, backing @ Backing::DailyLimit)) = live.get_backing() {
+            if let Some((offer_id, backing @ Backing::DailyLimit)) = live.get_backing() {
                 resume_part(Offer {
-                    route: Route {
+                    circuit: PaymentCircuit {
                         slot: state.slot,
-                        ticket,
+                        offer_id,
                         amount_msat: live.htlc.amount_msat,
                         cltv_expiry: live.htlc.cltv_expiry,
                     },
@@ -402,9 +403,9 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
         .map(build_resumed_offer)
         .for_each(&mut resume_part);
     for entry in state.iter().flat_map(|state| &state.payments.entries) {
-        for &route in &entry.parts {
+        for &circuit in &entry.parts {
             resume_part(Offer {
-                route,
+                circuit,
                 backing: Backing::Payment,
                 payment_hash: entry.payment.payment_hash,
                 onion: None,
@@ -425,7 +426,7 @@ async fn add_payment(
     amount_msat: u64,
     approval: Approval,
 ) -> Result<(), ControlError> {
-    let payment = match approval.proposal.act.get_payment() {
+    let payment = match approval.proposal.admin_operation.get_payment() {
         Some(payment) if payment.payment_hash == payment_hash => payment,
         _ => {
             return Err(ControlError::Refused(
@@ -450,8 +451,8 @@ async fn add_payment(
     let ended = select_ended_entries(
         &table.entries,
         now_s,
-        |route| (node.payments.waiters.lock()).contains_key(&(route.slot, route.ticket)),
-        |payment_hash, route| history.find_preimage(payment_hash, route).is_some(),
+        |circuit| (node.payments.waiters.lock()).contains_key(&(circuit.slot, circuit.offer_id)),
+        |payment_hash, circuit| history.find_preimage(payment_hash, circuit).is_some(),
     );
     let (mut operations, mut records) = (Vec::new(), Vec::new());
     for entry in ended {
@@ -460,10 +461,10 @@ async fn add_payment(
         // Format 4 and the gateway write no records.
         let mut parts = history.list_records(payment_hash);
         parts.retain(|part| {
-            entry.parts.contains(&part.route)
+            entry.parts.contains(&part.circuit)
                 && table
                     .records
-                    .find_record(payment_hash, part.route)
+                    .find_record(payment_hash, part.circuit)
                     .is_none()
         });
         records.append(&mut parts);
@@ -478,15 +479,15 @@ async fn add_payment(
 fn select_ended_entries(
     entries: &[PaymentEntry],
     now_s: u64,
-    is_pending: impl Fn(&Route) -> bool,
-    is_paid: impl Fn([u8; 32], &Route) -> bool,
+    is_pending: impl Fn(&PaymentCircuit) -> bool,
+    is_paid: impl Fn([u8; 32], &PaymentCircuit) -> bool,
 ) -> Vec<&PaymentEntry> {
     let (mut ended, unexpired): (Vec<_>, Vec<_>) = (entries.iter())
         .filter(|entry| !entry.parts.iter().any(&is_pending))
         .partition(|entry| entry.expires_at_s <= now_s);
     if entries.len() - ended.len() >= MAX_PAYMENT_COUNT {
         let paid = unexpired.into_iter().filter(|entry| {
-            (entry.parts.iter()).any(|route| is_paid(entry.payment.payment_hash, route))
+            (entry.parts.iter()).any(|circuit| is_paid(entry.payment.payment_hash, circuit))
         });
         ended.extend(paid.min_by_key(|entry| entry.expires_at_s));
     }
@@ -495,7 +496,7 @@ fn select_ended_entries(
 
 /// Requires that `entry`, whose parts have all failed, can back another `amount_msat`.
 fn check_remaining_amount(entry: &PaymentEntry, amount_msat: u64) -> Result<(), ControlError> {
-    let remaining_msat = (entry.parts.iter().map(|route| route.amount_msat))
+    let remaining_msat = (entry.parts.iter().map(|circuit| circuit.amount_msat))
         .fold(entry.payment.get_limit_msat(), u64::saturating_sub);
     if amount_msat > remaining_msat {
         return Err(ControlError::Refused(format!(
@@ -507,7 +508,7 @@ fn check_remaining_amount(entry: &PaymentEntry, amount_msat: u64) -> Result<(), 
     Ok(())
 }
 
-/// Records `offer`, whose amount includes the forwarding nodes' `fee_msat`, and follows it to its end. It drops the ticket.
+/// Records `offer`, whose amount includes the forwarding nodes' `fee_msat`, and follows it to its end. It drops the offer id.
 async fn offer_part(
     node: &Node,
     channel: &ChannelHandle,
@@ -515,13 +516,13 @@ async fn offer_part(
     fee_msat: Option<u64>,
 ) -> Result<(Outcome, Option<FailureCause>), ControlError> {
     let Offer {
-        route,
+        circuit,
         backing,
         payment_hash,
         ..
     } = offer;
     if let Err(error) = node.payment_history.record_offer(&offer, fee_msat).await {
-        channel.drop_ticket(route.ticket);
+        channel.drop_offer_id(circuit.offer_id);
         return Err(ControlError::Unavailable(format!(
             "cannot store the payment: {error}"
         )));
@@ -532,13 +533,13 @@ async fn offer_part(
     operations.extend(
         (backing == Backing::Payment).then_some(Operation::RoutePayment {
             payment_hash,
-            route,
+            circuit,
         }),
     );
     let guard = node.payments.table_lock.lock().await;
     // Another host can write the part's entry of the history as soon as the part is offered.
     operations.extend(fee_msat.map(|fee_msat| {
-        let key = (payment_hash, route.slot, route.ticket);
+        let key = (payment_hash, circuit.slot, circuit.offer_id);
         let entry = LogEntry::Appended(vec![Record::PartFee { key, fee_msat }]);
         Operation::UpdateDataLog(node.data_log.build_update(&node.client, &[entry]))
     }));
@@ -548,15 +549,21 @@ async fn offer_part(
         // The step can still be certified, but no process offers a part without its onion.
         let outcome = Outcome::Released(Evidence::Certified);
         node.payment_history.record_outcome(&offer, outcome).await;
-        channel.drop_ticket(route.ticket);
+        channel.drop_offer_id(circuit.offer_id);
         return Err(error.into());
     }
     // No voter checks the record, and a rotation can void a certificate that only this process has.
     if let Err(error) = node.client.store_state_on_quorum(PAYMENT_SLOT).await {
-        tracing::warn!(route.slot, %error, "cancelling a part whose record the voters may lack");
+        tracing::warn!(circuit.slot, %error, "cancelling a part whose record the voters may lack");
         offer.onion = None;
     }
-    finish_part(node, channel, offer, node.payments.register_waiter(&route)).await
+    finish_part(
+        node,
+        channel,
+        offer,
+        node.payments.register_waiter(&circuit),
+    )
+    .await
 }
 
 /// Hands `offer` to its channel, waits for the outcome, and certifies that.
@@ -566,7 +573,7 @@ async fn finish_part(
     offer: Offer,
     receiver: oneshot::Receiver<Outcome>,
 ) -> Result<(Outcome, Option<FailureCause>), ControlError> {
-    let route = offer.route;
+    let circuit = offer.circuit;
     channel.send_input(Input::Offer(Box::new(offer.clone())));
     let outcome = receiver
         .await
@@ -578,8 +585,8 @@ async fn finish_part(
     let mut is_resumed = node.payments.is_resumed.subscribe();
     drop(is_resumed.wait_for(|is_resumed| *is_resumed).await);
     let outcome = certify_outcome(node, &offer, outcome).await;
-    channel.drop_ticket(route.ticket);
-    let cause = (node.payments.refusals.lock()).remove(&(route.slot, route.ticket));
+    channel.drop_offer_id(circuit.offer_id);
+    let cause = (node.payments.refusals.lock()).remove(&(circuit.slot, circuit.offer_id));
     Ok((outcome, cause))
 }
 
@@ -591,28 +598,28 @@ mod tests {
 
     #[test]
     fn full_table_drops_the_paid_approval_that_expires_first() {
-        let build_entry = |ticket: u64| PaymentEntry {
+        let build_entry = |offer_id: u64| PaymentEntry {
             payment: Payment {
                 payment_hash: [0; 32],
                 amount_msat: 1,
                 fee_limit_msat: 0,
             },
-            expires_at_s: 100 + ticket,
-            parts: vec![Route {
+            expires_at_s: 100 + offer_id,
+            parts: vec![PaymentCircuit {
                 slot: 1,
-                ticket,
+                offer_id,
                 amount_msat: 1,
                 cltv_expiry: 1,
             }],
         };
         let entries = Vec::from_iter((0..MAX_PAYMENT_COUNT as u64).map(build_entry));
-        // Ticket 0 is pending, and ticket 1 has failed.
+        // Offer id 0 is pending, and offer id 1 has failed.
         let select_entries = |entry_count: usize, now_s| {
-            let is_paid = |_, route: &Route| route.ticket > 1;
+            let is_paid = |_, circuit: &PaymentCircuit| circuit.offer_id > 1;
             select_ended_entries(
                 &entries[..entry_count],
                 now_s,
-                |route| route.ticket == 0,
+                |circuit| circuit.offer_id == 0,
                 is_paid,
             )
         };

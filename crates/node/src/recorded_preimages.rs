@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_protocol::Source;
+use lnquorum_protocol::IncomingHtlcId;
 use tokio::time::sleep;
 
 use crate::channel::Outcome;
@@ -29,11 +29,11 @@ async fn load_preimages(node: &Node) {
         sleep(RETRY_DELAY).await;
     };
     for state in (listing.heights.keys()).filter_map(|&slot| node.client.get_state(slot)) {
-        for (live, _) in state.list_routes() {
+        for (live, _) in state.list_circuits() {
             let (slot, htlc_id) = (state.slot, live.htlc.id);
-            let source = Source { slot, htlc_id };
-            if let Some(preimage) = listing.find_preimage(source, &live.htlc) {
-                node.send_outcome(source, Outcome::Fulfilled(preimage));
+            let incoming_htlc_id = IncomingHtlcId { slot, htlc_id };
+            if let Some(preimage) = listing.find_preimage(incoming_htlc_id, &live.htlc) {
+                node.send_outcome(incoming_htlc_id, Outcome::Fulfilled(preimage));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The onions that the node has accepted, so that it refuses each a second time.
 //!
 //! An onion's payload fixes an expiry, after which the node refuses it anyway. Until a day later its tag is in
-//! memory, and in a table of the history, which a standby also has. The notes of steps cover the second
+//! memory, and in a table of the history, which a standby also has. The metadata of steps covers the second
 //! before that table's commit.
 
 use std::collections::{BTreeMap, HashSet};
@@ -151,7 +151,7 @@ mod tests {
         let store = Arc::new(PaymentStore::default());
         let accounting = Arc::new(Accounting::load(store.clone())?);
         let tags = [build_tag(1, 107), build_tag(2, 107), build_tag(3, 108)];
-        // A restart queues the tags in the notes again.
+        // A restart queues the tags in the step metadata again.
         for batch in [&tags[..], &tags[..1]] {
             for tag in batch {
                 tag.queue_write(&accounting);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::ClientError;
-use lnquorum_protocol::{Act, Approval, SlotState};
+use lnquorum_protocol::{AdminOperation, Approval, SlotState};
 use lnquorum_setup::NodeLimits;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -110,7 +110,7 @@ pub(crate) fn find_push_slot<'a>(
     node: &Node,
     approval: &Approval,
 ) -> Result<(SlotLease<'a>, u64), ControlError> {
-    let Act::Push { slot, amount_msat } = approval.proposal.act else {
+    let AdminOperation::Push { slot, amount_msat } = approval.proposal.admin_operation else {
         return Err(ControlError::Refused(
             "the approval is not that of a push".into(),
         ));

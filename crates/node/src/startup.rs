@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_failover::{Host, ProcessState, StandbyParts};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, NodeLimits};
@@ -76,14 +76,14 @@ pub async fn run_node(
         .map_err(|error| NodeError::new("invalid manifest", error))?;
     let rpc = RpcClient::new(&directory.config.ledger)
         .map_err(|error| NodeError::new("invalid table [ledger]", error))?;
-    let follower = Follower::start(
+    let chain_tracker = ChainTracker::start(
         rpc,
-        FollowerConfig::for_accounts(&cluster, &Account::ALL)
+        ChainTrackerConfig::for_accounts(&cluster, &Account::ALL)
             .with_data_directory(&directory.data_directory),
     );
     let mut shutdown = pin!(shutdown);
     let build_start_error = |error| NodeError::new("the node cannot start", error);
-    let host = Host::start(path, &directory, &follower, process).await;
+    let host = Host::start(path, &directory, &chain_tracker, process).await;
     let mut host = host.map_err(build_start_error)?;
     let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
     let open_store = || PaymentStore::open(&directory.data_directory).map(Arc::new);
@@ -122,7 +122,7 @@ pub async fn run_node(
 
     let handle = NodeHandle::start(NodeParts {
         client: client.clone(),
-        follower,
+        chain_tracker,
         limits: fit_descriptor_limit(config.limits),
         records,
         node_key: NodeKey::derive(&directory.identity),

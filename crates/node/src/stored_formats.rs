@@ -1,4 +1,4 @@
-//! This release must read the node's log, notes and invoices in `fixtures/format-1`.
+//! This release must read the node's log, step metadata and invoices in `fixtures/format-1`.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,12 +13,12 @@ use lnquorum_setup::{MANIFEST_FILE, ManifestFile};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::channel::note::{Note, PlainInstruction};
+use crate::channel::step_metadata::{PlainInstruction, StepMetadata};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-1");
 /// The amount of the invoice and of each forward.
 pub const AMOUNT_MSAT: u64 = 10_000_000;
-/// The first byte of a log value that holds a step and its note.
+/// The first byte of a log value that holds a step and its metadata.
 const STEP_TAG: u8 = 1;
 
 pub fn read_expected_values() -> Value {
@@ -39,7 +39,7 @@ pub fn copy_files(relative_path: &str) -> TempDir {
 }
 
 #[tokio::test]
-async fn log_has_the_states_free_slots_and_notes() {
+async fn log_has_the_states_free_slots_and_step_metadata() {
     let expected = read_expected_values();
     let manifest = ManifestFile::load(
         &Path::new(FIXTURE_DIRECTORY)
@@ -50,11 +50,13 @@ async fn log_has_the_states_free_slots_and_notes() {
     let directory = copy_files("node/data/client");
     let log = StoreLog::open(directory.path().into()).await.unwrap();
     let values: Vec<_> = log.load().try_concat().await.unwrap();
-    let notes: BTreeMap<_, _> = values
+    let step_metadata_list: BTreeMap<_, _> = values
         .iter()
         .filter_map(|value| value.strip_prefix(&[STEP_TAG]))
         .map(|bytes| borsh::from_slice::<(Step, Vec<u8>)>(bytes).unwrap())
-        .filter_map(|(step, note)| Some((step.header.slot, Note::decode(&note)?)))
+        .filter_map(|(step, step_metadata)| {
+            Some((step.header.slot, StepMetadata::decode(&step_metadata)?))
+        })
         .collect();
     // Without links, all that the client knows comes from the log.
     let options = ClientOptions {
@@ -70,17 +72,17 @@ async fn log_has_the_states_free_slots_and_notes() {
     for state in states {
         let certified = client.get_certified(state.slot).unwrap();
         certified.verify(client.cluster()).unwrap();
-        let note = &notes[&state.slot];
+        let step_metadata = &step_metadata_list[&state.slot];
         if state.slot == expected["slot"] {
             let channel = state.channel.as_ref().unwrap();
             assert_eq!(channel.local_balance_msat, expected["balance_msat"]);
             assert_eq!(channel.history.count, expected["secret_count"]);
-            assert_eq!(note.plain.payloads.len(), 1);
+            assert_eq!(step_metadata.plain.payloads.len(), 1);
         }
     }
-    let mut instructions = notes
+    let mut instructions = step_metadata_list
         .values()
-        .flat_map(|note| note.plain.instructions.values());
+        .flat_map(|step_metadata| step_metadata.plain.instructions.values());
     assert!(instructions.any(|instruction| {
         matches!(
             instruction,
@@ -90,6 +92,8 @@ async fn log_has_the_states_free_slots_and_notes() {
             }
         )
     }));
-    let plan = notes.values().find_map(|note| note.funding_plan.as_ref());
+    let plan = step_metadata_list
+        .values()
+        .find_map(|step_metadata| step_metadata.funding_plan.as_ref());
     assert_eq!(plan.unwrap().txid.to_string(), expected["funding_txid"]);
 }

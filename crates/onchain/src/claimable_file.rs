@@ -9,7 +9,7 @@ use lnquorum_protocol::Slot;
 use lnquorum_storage::{read_snapshot, write_snapshot};
 
 use crate::scheduler::Scheduler;
-use crate::stake::ClaimableHtlcs;
+use crate::value_at_risk::ClaimableHtlcs;
 
 const FILE_NAME: &str = "claimable-htlcs.db";
 const FORMAT_VERSION: i64 = 1;

@@ -21,7 +21,7 @@ impl OnChain {
         while (tokio::time::timeout(POLL_INTERVAL, client.wait_until_fenced()).await).is_err() {
             let (slots, outpoints): (Vec<_>, Vec<_>) =
                 self.scheduler.list_open_channels().into_iter().unzip();
-            let spenders = find_spenders(self.scheduler.follower.get_rpc(), &outpoints).await;
+            let spenders = find_spenders(self.scheduler.chain_tracker.get_rpc(), &outpoints).await;
             let spends = BTreeSet::from_iter(
                 (slots.iter().zip(spenders)).filter_map(|(&slot, txid)| Some((slot, txid?))),
             );

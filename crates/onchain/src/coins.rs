@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
-use lnquorum_ledger::{Follower, LedgerView};
+use lnquorum_ledger::{ChainTracker, LedgerView};
 use lnquorum_protocol::spend::WalletInput;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -52,7 +52,7 @@ pub(super) enum SpendingLimit {
 pub(super) struct Coins {
     pub script: ScriptBuf,
     pub holder_cache: HolderCache,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     pool: Mutex<Pool>,
     /// If set, the only outputs that count as this account's. It is locked after `pool`.
     allowed_outpoints: Mutex<Option<BTreeSet<OutPoint>>>,
@@ -101,14 +101,14 @@ pub(super) struct Lease {
 }
 
 impl Coins {
-    pub fn new(follower: Follower, script: ScriptBuf) -> Arc<Self> {
-        let mut changes = follower.subscribe_changes();
+    pub fn new(chain_tracker: ChainTracker, script: ScriptBuf) -> Arc<Self> {
+        let mut changes = chain_tracker.subscribe_changes();
         changes.mark_changed();
         let pool = Pool {
             changes,
             height: None,
             confirmed: BTreeSet::new(),
-            salt: follower.get_rpc().get_time(),
+            salt: chain_tracker.get_rpc().get_time(),
             unconfirmed: BTreeMap::new(),
             leased: BTreeSet::new(),
             funding_inputs: BTreeSet::new(),
@@ -118,7 +118,7 @@ impl Coins {
         Arc::new(Self {
             script,
             holder_cache: HolderCache::default(),
-            follower,
+            chain_tracker,
             pool: Mutex::new(pool),
             allowed_outpoints: Mutex::default(),
             sync_lock: tokio::sync::Mutex::default(),
@@ -127,7 +127,7 @@ impl Coins {
 
     /// Lists the confirmed outputs that no confirmed transaction spends, leased ones too.
     pub fn list_outputs(&self) -> Vec<(OutPoint, Amount)> {
-        let mut outputs = self.follower.list_wallet_outputs(&self.script);
+        let mut outputs = self.chain_tracker.list_wallet_outputs(&self.script);
         outputs.retain(|(outpoint, _)| self.is_allowed(outpoint));
         outputs
     }
@@ -184,7 +184,7 @@ impl Coins {
     pub fn list_inputs_of(&self, transaction: &Transaction) -> Vec<WalletInput> {
         let inputs = transaction.input.iter().filter_map(|input| {
             let output = self
-                .follower
+                .chain_tracker
                 .get_unspent_output(&input.previous_output)
                 .into_found()?
                 .output;
@@ -202,7 +202,7 @@ impl Coins {
     pub async fn list_outputs_spent_by(&self, txid: Txid) -> Vec<WalletInput> {
         let outputs = self.list_outputs();
         let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
-        let spenders = find_spenders(self.follower.get_rpc(), &outpoints).await;
+        let spenders = find_spenders(self.chain_tracker.get_rpc(), &outpoints).await;
         (outputs.into_iter().zip(spenders))
             .filter(|(_, spender)| *spender == Some(txid))
             .map(|((outpoint, value), _)| WalletInput {
@@ -226,7 +226,7 @@ impl Coins {
         let outputs = self.list_outputs();
         let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
         let spenders = self
-            .follower
+            .chain_tracker
             .get_rpc()
             .get_mempool_spenders(&outpoints)
             .await;
@@ -310,7 +310,7 @@ impl Coins {
         outpoint: OutPoint,
         change: Option<Change>,
     ) -> Result<bool, OnChainError> {
-        let rpc = self.follower.get_rpc();
+        let rpc = self.chain_tracker.get_rpc();
         let outpoints = Vec::from_iter(
             [outpoint]
                 .into_iter()
@@ -342,7 +342,7 @@ impl Pool {
             return;
         }
         self.changes.mark_unchanged();
-        let height = coins.follower.get_height();
+        let height = coins.chain_tracker.get_height();
         if std::mem::replace(&mut self.height, height) != height {
             self.unconfirmed.clear();
         }
@@ -479,7 +479,7 @@ impl Drop for Lease {
         let mut pool = self.coins.pool.lock();
         for input in &self.inputs {
             pool.leased.remove(&input.outpoint);
-            if (self.coins.follower.get_unspent_output(&input.outpoint)).is_found() {
+            if (self.coins.chain_tracker.get_unspent_output(&input.outpoint)).is_found() {
                 let key = pool.build_key(input);
                 pool.confirmed.insert(key);
             } else if let Some(change) = self.unconfirmed.get(&input.outpoint) {

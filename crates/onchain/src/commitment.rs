@@ -12,7 +12,7 @@ use crate::fee_payment::FeePayment;
 use crate::fees::{compute_fee_sat, compute_package_feerate};
 use crate::mempool::{find_spenders, find_transaction};
 use crate::preemption::priority::ClaimPriority;
-use crate::stake::Stake;
+use crate::value_at_risk::ValueAtRisk;
 
 /// A close whose commitment is in no block.
 #[derive(Clone, Copy)]
@@ -20,7 +20,7 @@ pub(super) struct PendingClose {
     /// The mempool's spend of the funding output.
     pub spender: Option<Txid>,
     pub deadline: Option<u32>,
-    pub stake: Stake,
+    pub value_at_risk: ValueAtRisk,
 }
 
 impl Broadcaster<'_> {
@@ -75,7 +75,7 @@ impl Broadcaster<'_> {
     }
 
     /// Brings `commitment` into the mempool, with a spend of `anchor` if its own fee is too low and
-    /// the stake is worth the difference.
+    /// the value at risk is worth the difference.
     pub async fn confirm_commitment(
         &self,
         commitment: &Transaction,
@@ -102,7 +102,9 @@ impl Broadcaster<'_> {
         // An attempt is for the funding output, because the peer can switch to another commitment.
         let contested = vec![commitment.input[0].previous_output];
         let priority = ClaimPriority::from_close(&close, self.limits);
-        let stake_cap_sat = self.limits.compute_max_claim_fee_sat(close.stake.total_sat);
+        let value_at_risk_cap_sat = self
+            .limits
+            .compute_max_claim_fee_sat(close.value_at_risk.total_sat);
         (self.fee_estimator.claim_priorities).record_priority(contested[0], priority, self.height);
         if (self.pay_close_from_budgets(commitment, &anchor, &close, child)).await? {
             return Ok(());
@@ -117,7 +119,7 @@ impl Broadcaster<'_> {
             target = target.without_eviction();
         }
         let mut terms = anchor.compute_terms(&self.record.state, self.limits)?;
-        terms.max_fee_sat = terms.max_fee_sat.min(stake_cap_sat);
+        terms.max_fee_sat = terms.max_fee_sat.min(value_at_risk_cap_sat);
         let mut result = Ok(());
         if close.spender.is_none() {
             result = self.broadcast_commitment(commitment).await;
@@ -136,9 +138,9 @@ impl Broadcaster<'_> {
         let max_feerate = compute_package_feerate(&terms, WALLET_INPUT_WEIGHT, terms.max_fee_sat);
         let is_worth_fee = match close.deadline {
             Some(_) => compute_fee_sat(max_feerate, terms.parent_weight) > terms.parent_fee_sat,
-            // A recovery ends without a channel that it abandons, so only its stake may decide that.
+            // A recovery ends without a channel that it abandons, so only its value at risk may decide that.
             None if self.role == crate::Role::Recovery => {
-                compute_package_feerate(&terms, WALLET_INPUT_WEIGHT, stake_cap_sat)
+                compute_package_feerate(&terms, WALLET_INPUT_WEIGHT, value_at_risk_cap_sat)
                     >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT)
             }
             None => max_feerate >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT),
@@ -149,8 +151,8 @@ impl Broadcaster<'_> {
                 None => false,
             };
             if result.is_err() || has_mutual_close {
-                let stake_sat = close.stake.total_sat;
-                return Err(OnChainError::NotWorthFee { stake_sat });
+                let value_at_risk_sat = close.value_at_risk.total_sat;
+                return Err(OnChainError::NotWorthFee { value_at_risk_sat });
             }
         }
         if !is_worth_fee || !is_in_mempool && self.is_confirmed(outpoint).await {

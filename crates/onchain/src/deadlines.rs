@@ -1,7 +1,7 @@
 //! When an HTLC forces an open channel onto the ledger.
 
 use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
-use lnquorum_protocol::{Backing, Limits, Route};
+use lnquorum_protocol::{Backing, Limits, PaymentCircuit};
 
 use crate::outputs::compute_timeout_deadline;
 use crate::preimages::IncomingPreimages;
@@ -16,12 +16,12 @@ pub(super) struct Deadline {
     pub claim_height: u32,
 }
 
-/// Returns the deadline of the channel, if an HTLC can lose funds. `routes` lead into the
-/// channel, and their tickets are unused.
+/// Returns the deadline of the channel, if an HTLC can lose funds. `circuits` lead into the
+/// channel, and their offer ids are unused.
 pub(super) fn compute_deadline(
     record: &ChannelRecord,
     preimages: &IncomingPreimages,
-    routes: impl Iterator<Item = Route>,
+    circuits: impl Iterator<Item = PaymentCircuit>,
     limits: &Limits,
     config: &OnChainConfig,
 ) -> Option<Deadline> {
@@ -32,9 +32,9 @@ pub(super) fn compute_deadline(
         .min(parameters.remote_config.dust_limit_sat);
     // Pending steps count: the peer may hold a commitment whose certificate the node hides.
     let offered = (record.list_offered_htlcs())
-        .filter(|offered| !offered.is_fulfilled && offered.backing != Backing::Probe)
+        .filter(|offered| !offered.is_fulfilled && offered.backing != Backing::PaddingHtlc)
         .map(|offered| offered.cltv_expiry)
-        .chain(routes.map(|route| route.cltv_expiry))
+        .chain(circuits.map(|circuit| circuit.cltv_expiry))
         .map(|cltv_expiry| Deadline {
             close_height: cltv_expiry.saturating_add(config.timeout_grace_blocks),
             claim_height: compute_timeout_deadline(cltv_expiry, limits),

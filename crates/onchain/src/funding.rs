@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_channel::Side;
 use lnquorum_client::{Client, ClientError};
-use lnquorum_ledger::{Follower, LedgerView};
+use lnquorum_ledger::{ChainTracker, LedgerView};
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
 };
@@ -31,7 +31,7 @@ const UNCONFIRMED_INPUT_TIMEOUT_BLOCKS: u32 = 144;
 /// Has the tracker restore a funding while its inputs are reserved and its channel can be funded.
 struct FundingOwner {
     backend: Arc<dyn Backend>,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     leases: Arc<Mutex<HashMap<Txid, Lease>>>,
     plan: FundingPlan,
     slots: Vec<Slot>,
@@ -41,7 +41,7 @@ impl SpendOwner for FundingOwner {
     fn get_restoration(&self) -> Restoration {
         let is_leased = (self.leases.lock().get(&self.plan.txid))
             .is_some_and(|lease| lease.inputs.len() == self.plan.inputs.len());
-        match check_fundable(self.backend.as_ref(), &self.follower, &self.slots) {
+        match check_fundable(self.backend.as_ref(), &self.chain_tracker, &self.slots) {
             Ok(()) if is_leased => Restoration::Allowed,
             Err(error) if error.is_unavailable() => Restoration::Deferred,
             _ => Restoration::Denied,
@@ -52,14 +52,14 @@ impl SpendOwner for FundingOwner {
 /// Refuses to fund a channel that a rotation has retired, or that its peer may have forgotten.
 fn check_fundable(
     backend: &dyn Backend,
-    follower: &Follower,
+    chain_tracker: &ChainTracker,
     slots: &[Slot],
 ) -> Result<(), OnChainError> {
     for &slot in slots {
         if backend.get_cluster().is_retired_slot(slot) {
             return Err(ClientError::RetiredSlot(slot).into());
         }
-        let height = (follower.get_height())
+        let height = (chain_tracker.get_height())
             .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
         let state = backend.get_known_state(slot);
         if let Some(channel) = state.as_ref().and_then(|state| state.channel.as_ref())
@@ -156,8 +156,8 @@ impl Wallet {
         channel: &Channel,
         plan: &FundingPlan,
     ) -> bool {
-        let age_blocks =
-            (self.follower.get_height().unwrap_or(0)).saturating_sub(channel.setup.open_height);
+        let age_blocks = (self.chain_tracker.get_height().unwrap_or(0))
+            .saturating_sub(channel.setup.open_height);
         let is_cancelled = age_blocks >= FUNDING_TIMEOUT_BLOCKS
             || client.has_close_request(slot)
             || (plan.inputs.iter()).any(|input| self.is_spent_in_block(&input.outpoint))
@@ -168,7 +168,7 @@ impl Wallet {
     /// Tells whether the funding of `channel` is in a block, but not yet at `confirmation_depth`.
     pub fn is_funding_reversible(&self, channel: &Channel) -> bool {
         (self
-            .follower
+            .chain_tracker
             .get_unspent_output(&channel.parameters().funding_outpoint)
             .into_found())
         .is_some_and(|output| output.depth < self.backend.get_limits().confirmation_depth)
@@ -176,7 +176,9 @@ impl Wallet {
 
     /// Tells whether the ledger index has a confirmed spend of the wallet's `outpoint`.
     pub fn is_spent_in_block(&self, outpoint: &OutPoint) -> bool {
-        self.follower.get_account_spend_depth(outpoint).is_found()
+        self.chain_tracker
+            .get_account_spend_depth(outpoint)
+            .is_found()
     }
 
     /// Tells whether a complete view of the wallet lacks an input of `plan` as an unspent output.
@@ -217,7 +219,7 @@ impl Wallet {
                 return self.adopt_funding(plan, slots, keeps_feerate).await;
             }
             SpendStatus::Accepted { .. } => return Ok(()),
-            _ => check_fundable(self.backend.as_ref(), &self.follower, slots)?,
+            _ => check_fundable(self.backend.as_ref(), &self.chain_tracker, slots)?,
         }
         let is_spent_in_block = matches!(
             status,
@@ -286,7 +288,7 @@ impl Wallet {
         slots: &[Slot],
         keeps_feerate: bool,
     ) -> Result<(), OnChainError> {
-        let rpc = self.follower.get_rpc();
+        let rpc = self.chain_tracker.get_rpc();
         let funding = rpc.get_transaction(plan.txid).await?;
         plan.check_transaction(&funding)?;
         let result = match keeps_feerate {
@@ -322,7 +324,7 @@ impl Wallet {
     ) -> TrackedSpend {
         let owner = FundingOwner {
             backend: self.backend.clone(),
-            follower: self.follower.clone(),
+            chain_tracker: self.chain_tracker.clone(),
             leases: self.funding_leases.clone(),
             plan: plan.clone(),
             slots: slots.to_vec(),
@@ -339,7 +341,7 @@ impl Wallet {
         funding: &Transaction,
         is_in_mempool: bool,
     ) -> Result<bool, OnChainError> {
-        let (rpc, limits) = (self.follower.get_rpc(), self.backend.get_limits());
+        let (rpc, limits) = (self.chain_tracker.get_rpc(), self.backend.get_limits());
         let (Some((vout, output)), Some(&slot)) =
             ((0..).zip(&funding.output).last(), slots.first())
         else {

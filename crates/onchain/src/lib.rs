@@ -8,6 +8,7 @@ mod backend;
 mod broadcast;
 mod budgets;
 mod change_split;
+mod circuits;
 mod claimable_file;
 mod client_backend;
 mod close_requests;
@@ -34,12 +35,11 @@ mod query;
 mod record;
 mod reserve_import;
 mod resolver;
-mod routes;
 mod scheduler;
 mod slot_index;
 mod spend_events;
-mod stake;
 pub mod tracker;
+mod value_at_risk;
 mod voter_outcomes;
 mod wallet;
 pub mod watchtower;
@@ -51,8 +51,8 @@ use std::sync::Arc;
 
 use bitcoin::Txid;
 use lnquorum_client::{Client, PaymentHost, PreimageListing, RecordedPreimages};
-use lnquorum_ledger::Follower;
-use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
+use lnquorum_ledger::ChainTracker;
+use lnquorum_protocol::{Backing, Evidence, OfferId, RemoteSecret, Slot, SlotState};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -159,8 +159,8 @@ pub enum OnChainEvent {
     HtlcFulfilled {
         /// The outgoing channel.
         slot: Slot,
-        /// The HTLC's ticket.
-        ticket: Ticket,
+        /// The HTLC's offer id.
+        offer_id: OfferId,
         /// What pays for the HTLC.
         backing: Backing,
         /// The preimage.
@@ -173,8 +173,8 @@ pub enum OnChainEvent {
     HtlcFailed {
         /// The outgoing channel.
         slot: Slot,
-        /// The HTLC's ticket.
-        ticket: Ticket,
+        /// The HTLC's offer id.
+        offer_id: OfferId,
         /// What pays for the HTLC.
         backing: Backing,
         /// The evidence for `UnrouteHtlc`.
@@ -242,15 +242,15 @@ pub struct OnChain {
 }
 
 impl OnChain {
-    /// Starts a resolver on the current Tokio runtime. `follower` must track both accounts.
+    /// Starts a resolver on the current Tokio runtime. `chain_tracker` must track both accounts.
     /// The caller reads the events promptly, or drops their receiver.
     pub fn start(
         backend: Arc<dyn Backend>,
-        follower: Follower,
+        chain_tracker: ChainTracker,
         config: OnChainConfig,
     ) -> (Self, mpsc::Receiver<OnChainEvent>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
-        let scheduler = Arc::new(Scheduler::new(backend, follower, config, events));
+        let scheduler = Arc::new(Scheduler::new(backend, chain_tracker, config, events));
         let task = AbortOnDropHandle::new(tokio::spawn({
             let scheduler = scheduler.clone();
             async move {
@@ -258,7 +258,7 @@ impl OnChain {
                     biased;
                     scheduler.clone().run(),
                     scheduler.import_reserve_outputs(),
-                    scheduler.backend.adopt_pruned_entries(&scheduler.follower),
+                    scheduler.backend.adopt_pruned_entries(&scheduler.chain_tracker),
                     scheduler.wallet.tracker.run(),
                     scheduler.wallet.adopt_withdrawals(config.role),
                 );
@@ -306,9 +306,13 @@ impl OnChain {
         self.scheduler.add_preimage(slot, htlc_id, preimage);
     }
 
-    /// Tells whether [`Self::add_preimage`] has named `source` with the preimage of `payment_hash`.
-    pub fn has_preimage(&self, source: lnquorum_protocol::Source, payment_hash: [u8; 32]) -> bool {
-        self.scheduler.has_preimage(source, payment_hash)
+    /// Tells whether [`Self::add_preimage`] has named `incoming_htlc_id` with the preimage of `payment_hash`.
+    pub fn has_preimage(
+        &self,
+        incoming_htlc_id: lnquorum_protocol::IncomingHtlcId,
+        payment_hash: [u8; 32],
+    ) -> bool {
+        self.scheduler.has_preimage(incoming_htlc_id, payment_hash)
     }
 
     /// Records the secret of the peer's last `revoke_and_ack`, which is never certified if the
@@ -364,8 +368,8 @@ impl OnChain {
     }
 
     /// Returns what a close of `slot` would rescue, if the last attempt found it not worth its fee.
-    pub fn get_abandoned_stake_sat(&self, slot: Slot) -> Option<u64> {
-        self.scheduler.get_abandoned_stake_sat(slot)
+    pub fn get_abandoned_value_at_risk_sat(&self, slot: Slot) -> Option<u64> {
+        self.scheduler.get_abandoned_value_at_risk_sat(slot)
     }
 
     /// Returns the progress of `slot`, if a confirmed transaction spends its funding output.
@@ -376,11 +380,11 @@ impl OnChain {
 
 impl PaymentHost for OnChain {
     async fn refresh_ledger(&self) -> Option<u32> {
-        self.scheduler.follower.wait_until_current().await;
-        lnquorum_protocol::ledger::LedgerView::get_height(&self.scheduler.follower)
+        self.scheduler.chain_tracker.wait_until_current().await;
+        lnquorum_protocol::ledger::LedgerView::get_height(&self.scheduler.chain_tracker)
     }
 
-    fn claim_part(&self, part: lnquorum_protocol::Source, preimage: [u8; 32]) {
+    fn claim_part(&self, part: lnquorum_protocol::IncomingHtlcId, preimage: [u8; 32]) {
         self.add_preimage(part.slot, Some(part.htlc_id), preimage);
     }
 }

@@ -178,7 +178,7 @@ impl Outputs {
     }
 
     /// Tells whether the peer has not got `offered`, although another HTLC of `record` may have revealed
-    /// its preimage. Of the HTLCs with equal outputs, fulfilled ones and then low tickets count as claimed.
+    /// its preimage. Of the HTLCs with equal outputs, fulfilled ones and then low offer ids count as claimed.
     pub fn is_unclaimed(&self, record: &ChannelRecord, offered: &OfferedHtlc) -> bool {
         let (payment_hash, terms) = (&offered.payment_hash, offered.get_output_terms());
         let inferred_outputs = self.infer_offered_outputs(record, payment_hash);
@@ -190,22 +190,22 @@ impl Outputs {
             .filter(|(_, is_claimed)| *is_claimed)
             .count();
         match (equal_outputs.count(), outputs.count()) {
-            _ if record.is_ticket_fulfilled(offered.ticket) => false,
+            _ if record.is_offer_id_fulfilled(offered.offer_id) => false,
             // The claimed output is unidentified, so it may be that of `offered`.
             (0, 0) if self.revealed_preimages.contains_key(payment_hash) => false,
             // A pending step can have moved its amount to the peer's balance.
-            (0, _) => record.has_pending_fulfillment(offered.ticket) == Some(false),
+            (0, _) => record.has_pending_fulfillment(offered.offer_id) == Some(false),
             // This includes a claim in the mempool.
             (_, 1) => !self.revealed_preimages.contains_key(payment_hash),
             (equal_count, _) => {
-                let preceding_tickets = (record.list_offered_htlcs())
+                let preceding_offer_ids = (record.list_offered_htlcs())
                     .filter(|other| {
-                        other.get_output_terms() == terms && other.ticket != offered.ticket
+                        other.get_output_terms() == terms && other.offer_id != offered.offer_id
                     })
-                    .filter(|other| other.is_fulfilled || other.ticket < offered.ticket)
-                    .map(|other| other.ticket);
+                    .filter(|other| other.is_fulfilled || other.offer_id < offered.offer_id)
+                    .map(|other| other.offer_id);
                 claimed_count < equal_count
-                    && claimed_count <= BTreeSet::from_iter(preceding_tickets).len()
+                    && claimed_count <= BTreeSet::from_iter(preceding_offer_ids).len()
             }
         }
     }
@@ -213,7 +213,7 @@ impl Outputs {
     /// Tells whether the close lacks `offered`, and the records do not show whether it was fulfilled or failed.
     pub fn is_outcome_unknown(&self, record: &ChannelRecord, offered: &OfferedHtlc) -> bool {
         let terms = offered.get_output_terms();
-        record.has_pending_fulfillment(offered.ticket).is_none()
+        record.has_pending_fulfillment(offered.offer_id).is_none()
             && self
                 .offered_outputs
                 .iter()
@@ -221,7 +221,7 @@ impl Outputs {
     }
 
     /// Matches the unidentified outputs to the offered HTLCs with `payment_hash` by amount, and a claimed
-    /// one also by expiry. The claimed outputs go to fulfilled HTLCs and then to low tickets.
+    /// one also by expiry. The claimed outputs go to fulfilled HTLCs and then to low offer ids.
     fn infer_offered_outputs(
         &self,
         record: &ChannelRecord,
@@ -233,7 +233,10 @@ impl Outputs {
         let offers = (record.list_offered_htlcs())
             .filter(|offered| offered.payment_hash == *payment_hash)
             .map(|offered| {
-                let order = (!record.is_ticket_fulfilled(offered.ticket), offered.ticket);
+                let order = (
+                    !record.is_offer_id_fulfilled(offered.offer_id),
+                    offered.offer_id,
+                );
                 (order, offered.get_output_terms())
             });
         let mut unmatched = BTreeMap::from_iter(offers);

@@ -96,7 +96,7 @@ impl Wallet {
         let (mut pass, _) =
             (self.start_pass(destination, &Account::ALL, false, &funding_scripts)).await?;
         for txid in std::mem::take(&mut pass.spender_txids) {
-            let spender = self.follower.get_rpc().get_transaction(txid).await?;
+            let spender = self.chain_tracker.get_rpc().get_transaction(txid).await?;
             if is_payout(&spender) && spender.output[0].script_pubkey != *destination {
                 let result = pass.bump_spender(txid).await;
                 pass.drain.errors.extend(result.err());
@@ -113,11 +113,11 @@ impl Wallet {
         keeps_budgets: bool,
         funding_scripts: &'a BTreeSet<ScriptBuf>,
     ) -> Result<(DrainPass<'a>, Vec<AccountOutput>), OnChainError> {
-        let (rpc, cluster) = (self.follower.get_rpc(), self.backend.get_cluster());
+        let (rpc, cluster) = (self.chain_tracker.get_rpc(), self.backend.get_cluster());
         let limits = self.backend.get_limits();
         let max_feerate = FeeRate::from_sat_per_kwu(limits.max_bump_feerate_per_kw.into());
         let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?.min(max_feerate);
-        let mut outputs = (self.follower.list_account_outputs(cluster, accounts)).await?;
+        let mut outputs = (self.chain_tracker.list_account_outputs(cluster, accounts)).await?;
         outputs.retain(|output| {
             !keeps_budgets || (self.get_coins(output.account)).is_allowed(&output.input.outpoint)
         });
@@ -154,7 +154,7 @@ impl DrainPass<'_> {
         inputs: Vec<WalletInput>,
     ) -> Result<bool, OnChainError> {
         let outpoints = Vec::from_iter(inputs.iter().map(|input| input.outpoint));
-        let rpc = self.wallet.follower.get_rpc();
+        let rpc = self.wallet.chain_tracker.get_rpc();
         let spenders = rpc.get_mempool_spenders(&outpoints).await?;
         let unspent = (inputs.into_iter().zip(spenders))
             .filter_map(|(input, spender)| spender.is_none().then_some(input));
@@ -164,7 +164,7 @@ impl DrainPass<'_> {
 
     /// Makes the inputs of the mempool's `txid` leave the accounts at the estimate.
     async fn bump_spender(&mut self, txid: Txid) -> Result<(), OnChainError> {
-        let rpc = self.wallet.follower.get_rpc();
+        let rpc = self.wallet.chain_tracker.get_rpc();
         let original = rpc.get_transaction(txid).await?;
         let spent =
             (original.input.iter()).map(|input| self.outputs.get(&input.previous_output).copied());
@@ -247,7 +247,7 @@ impl DrainPass<'_> {
         is_underpaying: bool,
     ) -> Result<bool, OnChainError> {
         let wallet = self.wallet;
-        let (rpc, cluster) = (wallet.follower.get_rpc(), wallet.backend.get_cluster());
+        let (rpc, cluster) = (wallet.chain_tracker.get_rpc(), wallet.backend.get_cluster());
         let (txid, mut has_child) = (parent.compute_txid(), false);
         let mut unspent = Vec::new();
         for (vout, output) in (0..).zip(&parent.output) {

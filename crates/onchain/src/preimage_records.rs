@@ -50,7 +50,7 @@ fn list_claimable_preimages(scheduler: &Scheduler) -> BTreeSet<(Slot, HtlcPreima
         };
         listed.extend(claimable.htlcs.iter().filter_map(|htlc| {
             let live = (channel.find_htlc(Side::Remote, htlc.id))
-                .filter(|live| live.get_route().is_some() || live.is_fulfilled())?;
+                .filter(|live| live.get_circuit().is_some() || live.is_fulfilled())?;
             let (htlc_id, preimage) = (Some(htlc.id), preimages.find_preimage(&live.htlc)?);
             Some((slot, HtlcPreimage { htlc_id, preimage }))
         }));

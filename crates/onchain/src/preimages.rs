@@ -56,13 +56,15 @@ impl ReportedPreimages {
             || (record.list_live_htlcs()).filter(|live| live.htlc.offerer == Side::Remote);
         for live in iter_incoming() {
             let payment_hash = live.htlc.payment_hash;
-            let outgoing = live.get_route().and_then(|route| find_record(route.slot));
+            let outgoing = live
+                .get_circuit()
+                .and_then(|circuit| find_record(circuit.slot));
             let preimage = (outgoing.into_iter().chain([record]))
                 .find_map(|record| record.find_preimage(&payment_hash));
             by_hash.extend(preimage.map(|preimage| (payment_hash, preimage)));
         }
         let is_accepted = |live: &LiveHtlc| {
-            live.get_route().is_some()
+            live.get_circuit().is_some()
                 || live.is_fulfilled()
                 || (live.removal.is_none()
                     && (list_keys(live).iter().any(|key| self.0.contains_key(key))

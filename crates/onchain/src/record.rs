@@ -5,8 +5,8 @@ use std::sync::Arc;
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    Backing, Channel, ClosingVersion, HtlcRouting, LiveHtlc, LocalCommitment, Operation, Outcome,
-    RemoteSecret, Route, SignedStep, SlotState, Stage, Ticket, Update,
+    Backing, Channel, ClosingVersion, HtlcRouting, LiveHtlc, LocalCommitment, OfferId, Operation,
+    Outcome, PaymentCircuit, RemoteSecret, SignedStep, SlotState, Stage, Update,
 };
 
 use crate::preimages::IncomingPreimages;
@@ -20,8 +20,8 @@ pub struct ChannelRecord {
     /// and they may be invalid, so they only supply deadlines and values that prove themselves:
     /// preimages, and points, secrets and HTLCs that match a transaction on the ledger.
     pub pending_steps: Vec<Arc<SignedStep>>,
-    /// The routes that those steps add, if they can be certified.
-    pub pending_routes: Vec<Route>,
+    /// The circuits that those steps add, if they can be certified.
+    pub pending_circuits: Vec<PaymentCircuit>,
     /// The versions of our commitment that a ballot has prepared. No step need have them.
     pub ballot_versions: Vec<ClosingVersion>,
     /// Whether a current coordinator key has requested a force close.
@@ -35,7 +35,7 @@ pub(super) struct OfferedHtlc {
     pub amount_msat: u64,
     pub cltv_expiry: u32,
     pub is_fulfilled: bool,
-    pub ticket: Ticket,
+    pub offer_id: OfferId,
     pub backing: Backing,
 }
 
@@ -65,7 +65,7 @@ impl ChannelRecord {
         Self {
             state,
             pending_steps: Vec::new(),
-            pending_routes: Vec::new(),
+            pending_circuits: Vec::new(),
             ballot_versions: Vec::new(),
             is_close_requested: false,
         }
@@ -99,7 +99,7 @@ impl ChannelRecord {
                         .iter()
                         .filter_map(|update| convert_addition(Side::Local, update)),
                 ),
-                Operation::HoldLocal { updates, .. } => htlcs.extend(
+                Operation::StoreLocalCommitment { updates, .. } => htlcs.extend(
                     updates
                         .iter()
                         .filter_map(|update| convert_addition(Side::Remote, update)),
@@ -116,13 +116,13 @@ impl ChannelRecord {
     /// Lists the offered HTLCs of the certified state and of the pending steps.
     pub(super) fn list_offered_htlcs(&self) -> impl Iterator<Item = OfferedHtlc> {
         let certified = self.list_live_htlcs().filter_map(|live| {
-            let (ticket, backing) = live.get_backing()?;
+            let (offer_id, backing) = live.get_backing()?;
             Some(OfferedHtlc {
                 payment_hash: live.htlc.payment_hash,
                 amount_msat: live.htlc.amount_msat,
                 cltv_expiry: live.htlc.cltv_expiry,
                 is_fulfilled: live.is_fulfilled(),
-                ticket,
+                offer_id,
                 backing,
             })
         });
@@ -137,34 +137,35 @@ impl ChannelRecord {
                 payment_hash,
                 amount_msat,
                 cltv_expiry,
-                funding: (ticket, backing),
+                funding: (offer_id, backing),
             } => Some(OfferedHtlc {
                 payment_hash,
                 amount_msat,
                 cltv_expiry,
                 is_fulfilled: false,
-                ticket,
+                offer_id,
                 backing,
             }),
             _ => None,
         }))
     }
 
-    /// Tells whether the certified state has a fulfillment of `ticket`, in any version of its HTLC.
-    pub(super) fn is_ticket_fulfilled(&self, ticket: Ticket) -> bool {
-        (self.list_offered_htlcs()).any(|offered| offered.ticket == ticket && offered.is_fulfilled)
+    /// Tells whether the certified state has a fulfillment of `offer_id`, in any version of its HTLC.
+    pub(super) fn is_offer_id_fulfilled(&self, offer_id: OfferId) -> bool {
+        (self.list_offered_htlcs())
+            .any(|offered| offered.offer_id == offer_id && offered.is_fulfilled)
             || (self.state.channel.iter())
-                .flat_map(|channel| &channel.tickets.fulfilled)
-                .any(|fulfillment| fulfillment.ticket == ticket)
+                .flat_map(|channel| &channel.offer_ids.fulfilled)
+                .any(|fulfillment| fulfillment.offer_id == offer_id)
     }
 
-    /// Tells whether a pending step or a ballot's version fulfills the offered HTLC with `ticket`, or
+    /// Tells whether a pending step or a ballot's version fulfills the offered HTLC with `offer_id`, or
     /// returns `None` if a version fulfills only some of the HTLCs with its hash, and no step names them.
-    pub(super) fn has_pending_fulfillment(&self, ticket: Ticket) -> Option<bool> {
+    pub(super) fn has_pending_fulfillment(&self, offer_id: OfferId) -> Option<bool> {
         let holds = || {
             self.list_pending_operations()
                 .filter_map(|operation| match operation {
-                    Operation::HoldLocal {
+                    Operation::StoreLocalCommitment {
                         updates,
                         signatures,
                         ..
@@ -182,9 +183,10 @@ impl ChannelRecord {
                 .map(|live| live.htlc),
         );
         let mut result = Some(false);
-        for live in (self.list_live_htlcs())
-            .filter(|live| live.get_backing().is_some_and(|(other, _)| other == ticket))
-        {
+        for live in (self.list_live_htlcs()).filter(|live| {
+            live.get_backing()
+                .is_some_and(|(other, _)| other == offer_id)
+        }) {
             let htlc = &live.htlc;
             let is_in_step = holds().flat_map(|(updates, _)| updates).any(|update| {
                 matches!(update, Update::Fulfill { htlc_id, preimage }
@@ -225,7 +227,7 @@ impl ChannelRecord {
             .collect();
         candidates.extend(
             channel
-                .tickets
+                .offer_ids
                 .fulfilled
                 .iter()
                 .map(|fulfillment| fulfillment.preimage),
@@ -235,7 +237,7 @@ impl ChannelRecord {
                 Operation::SignRemote { updates, .. } => {
                     candidates.extend(updates.iter().filter_map(get_preimage))
                 }
-                Operation::HoldLocal { updates, .. } => {
+                Operation::StoreLocalCommitment { updates, .. } => {
                     candidates.extend(updates.iter().filter_map(get_preimage))
                 }
                 _ => {}

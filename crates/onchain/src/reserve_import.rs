@@ -26,11 +26,11 @@ impl Scheduler {
     async fn poll_reserve_outputs(&self, voter: VoterIndex) {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            if !self.follower.is_balance_known() {
+            if !self.chain_tracker.is_balance_known() {
                 let mut outputs = self.backend.list_reserve_outputs(voter).await;
                 outputs.truncate(Account::ALL.len() * MAX_LISTED_OUTPUT_COUNT);
                 let outpoints = Vec::from_iter(outputs.iter().map(|output| output.outpoint));
-                self.follower.import_wallet_outputs(&outpoints).await;
+                self.chain_tracker.import_wallet_outputs(&outpoints).await;
             }
         }
     }

@@ -6,18 +6,18 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use lnquorum_client::{Client, find_ledger_release};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, Route, Source};
+use lnquorum_protocol::{Backing, IncomingHtlcId, PaymentCircuit};
 
 use crate::{OnChain, OnChainEvent};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_CHECK_COUNT: usize = 16;
 
-/// The routes whose outcomes have been sent, by source and ticket.
+/// The circuits whose outcomes have been sent, by incoming HTLC and offer id.
 #[derive(Default)]
 struct ReportedOutcomes {
-    fulfillments: HashSet<(Source, u64)>,
-    failures: HashSet<(Source, u64)>,
+    fulfillments: HashSet<(IncomingHtlcId, u64)>,
+    failures: HashSet<(IncomingHtlcId, u64)>,
 }
 
 impl OnChain {
@@ -28,7 +28,8 @@ impl OnChain {
         while !client.is_fenced() {
             let voter_height = client.get_confirmed_height();
             tokio::time::sleep(POLL_INTERVAL).await;
-            match voter_height.filter(|_| self.scheduler.follower.get_height() < voter_height) {
+            match voter_height.filter(|_| self.scheduler.chain_tracker.get_height() < voter_height)
+            {
                 Some(height) => self.report_outcomes(client, height, &mut reported).await,
                 None => reported = ReportedOutcomes::default(),
             }
@@ -49,46 +50,50 @@ impl OnChain {
         };
         let mut expired = Vec::new();
         for state in client.list_states() {
-            for (live, route) in (state.list_routes()).filter(|(live, _)| live.removal.is_none()) {
+            for (live, circuit) in
+                (state.list_circuits()).filter(|(live, _)| live.removal.is_none())
+            {
                 let (slot, htlc_id) = (state.slot, live.htlc.id);
-                let source = Source { slot, htlc_id };
-                let key = (source, route.ticket);
-                if let Some(preimage) = listing.find_preimage(source, &live.htlc) {
+                let incoming_htlc_id = IncomingHtlcId { slot, htlc_id };
+                let key = (incoming_htlc_id, circuit.offer_id);
+                if let Some(preimage) = listing.find_preimage(incoming_htlc_id, &live.htlc) {
                     if reported.fulfillments.insert(key) {
                         self.send_event(OnChainEvent::HtlcFulfilled {
-                            slot: route.slot,
-                            ticket: route.ticket,
-                            backing: Backing::Forward(source),
+                            slot: circuit.slot,
+                            offer_id: circuit.offer_id,
+                            backing: Backing::Forward(incoming_htlc_id),
                             preimage,
                             is_uncertain: false,
                         })
                         .await;
                     }
-                } else if route.cltv_expiry <= voter_height
+                } else if circuit.cltv_expiry <= voter_height
                     && !reported.failures.contains(&key)
-                    && !self.has_preimage(source, live.htlc.payment_hash)
+                    && !self.has_preimage(incoming_htlc_id, live.htlc.payment_hash)
                 {
-                    expired.push((source, route));
+                    expired.push((incoming_htlc_id, circuit));
                 }
             }
             tokio::task::consume_budget().await;
         }
-        let check_release = |(source, route): (Source, Route)| async move {
+        let check_release = |(incoming_htlc_id, circuit): (IncomingHtlcId, PaymentCircuit)| async move {
             Some((
-                source,
-                route,
-                find_ledger_release(client, source, route).await?,
+                incoming_htlc_id,
+                circuit,
+                find_ledger_release(client, incoming_htlc_id, circuit).await?,
             ))
         };
         let mut checks =
             (stream::iter(expired).map(check_release)).buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
         while let Some(result) = checks.next().await {
-            if let Some((source, route, evidence)) = result {
-                reported.failures.insert((source, route.ticket));
+            if let Some((incoming_htlc_id, circuit, evidence)) = result {
+                reported
+                    .failures
+                    .insert((incoming_htlc_id, circuit.offer_id));
                 self.send_event(OnChainEvent::HtlcFailed {
-                    slot: route.slot,
-                    ticket: route.ticket,
-                    backing: Backing::Forward(source),
+                    slot: circuit.slot,
+                    offer_id: circuit.offer_id,
+                    backing: Backing::Forward(incoming_htlc_id),
                     evidence,
                 })
                 .await;

@@ -7,7 +7,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::{FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
-use lnquorum_ledger::{Follower, LedgerView};
+use lnquorum_ledger::{ChainTracker, LedgerView};
 use lnquorum_protocol::spend::{
     Account, WalletInput, build_funding_transaction, compute_wallet_spend_weight,
 };
@@ -45,7 +45,7 @@ pub struct FundingPlan {
 /// The cluster's on-chain wallet. It has one script for each account, and stores only unconfirmed withdrawals.
 pub struct Wallet {
     pub(super) backend: Arc<dyn Backend>,
-    pub(super) follower: Follower,
+    pub(super) chain_tracker: ChainTracker,
     pub(super) tracker: Tracker,
     coins: Arc<Coins>,
     /// In the order of [`Account::ALL`].
@@ -57,15 +57,15 @@ pub struct Wallet {
 }
 
 impl Wallet {
-    pub(super) fn new(backend: Arc<dyn Backend>, follower: Follower) -> Self {
+    pub(super) fn new(backend: Arc<dyn Backend>, chain_tracker: ChainTracker) -> Self {
         let account_coins = Account::ALL.map(|account| {
             Coins::new(
-                follower.clone(),
+                chain_tracker.clone(),
                 backend.get_cluster().get_script(account).clone(),
             )
         });
         Self {
-            tracker: Tracker::new(follower.clone(), {
+            tracker: Tracker::new(chain_tracker.clone(), {
                 let backend = backend.clone();
                 move || backend.get_limits().confirmation_depth
             }),
@@ -73,7 +73,7 @@ impl Wallet {
             coins: account_coins[Account::Wallet as usize].clone(),
             daily_fees: DailyFees::default(),
             account_coins,
-            follower,
+            chain_tracker,
             output_shortage: Mutex::default(),
             funding_leases: Arc::default(),
             withdrawal_files: OnceLock::new(),
@@ -87,7 +87,7 @@ impl Wallet {
 
     /// Returns the total of the confirmed outputs of `account` that no confirmed transaction spends.
     pub fn get_balance_sat(&self, account: Account) -> u64 {
-        self.follower
+        self.chain_tracker
             .get_balance_sat(&self.get_coins(account).script)
     }
 
@@ -104,7 +104,7 @@ impl Wallet {
             && transaction.output.iter().all(is_reserve)
             && transaction.input.iter().all(|input| {
                 (self
-                    .follower
+                    .chain_tracker
                     .get_unspent_output(&input.previous_output)
                     .into_found())
                 .is_some_and(|unspent| is_reserve(&unspent.output))
@@ -187,9 +187,9 @@ impl Wallet {
     /// Returns one of `outpoints` that a complete view of the wallet lacks as an unspent output.
     pub fn find_missing_output(&self, outpoints: &[OutPoint]) -> Option<OutPoint> {
         outpoints.iter().copied().find(|outpoint| {
-            self.follower.is_balance_known()
+            self.chain_tracker.is_balance_known()
                 && self
-                    .follower
+                    .chain_tracker
                     .get_unspent_output(outpoint)
                     .into_found()
                     .is_none()
@@ -219,7 +219,7 @@ impl Wallet {
     fn explain_shortage(&self, error: OnChainError) -> OnChainError {
         let balance_sat = self.get_balance_sat(Account::Wallet);
         match error {
-            OnChainError::InsufficientFunds { .. } if !self.follower.is_balance_known() => {
+            OnChainError::InsufficientFunds { .. } if !self.chain_tracker.is_balance_known() => {
                 OnChainError::Unavailable("the scan for the wallet's outputs has not ended".into())
             }
             OnChainError::InsufficientFunds { required_sat } if required_sat <= balance_sat => {
@@ -244,7 +244,7 @@ impl Wallet {
         let (feerate, max_fee_sat) = match feerate {
             Some(feerate) => (feerate, u64::MAX),
             None => (
-                self.follower
+                self.chain_tracker
                     .get_rpc()
                     .estimate_feerate(TARGET_BLOCKS)
                     .await?,

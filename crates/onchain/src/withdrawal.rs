@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_ledger::{FeeEstimate, LedgerView, Removal, RpcError, error_code};
 use lnquorum_protocol::spend::{Account, ClaimCosts, Purpose, SpendRequest};
-use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::{AdminOperation, Approval, Rule, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
 use crate::fees::FeeTarget;
@@ -20,9 +20,9 @@ const FINALITY_CONDITION: &str = "it has failed permanently only once other tran
 /// Why a withdrawal is not completely in the mempool.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WithdrawalError {
-    /// The approval allows another act.
+    /// The approval allows another admin operation.
     #[error("the approval is not that of a withdrawal of this release")]
-    WrongAct,
+    WrongAdminOperation,
     /// One of its transactions can never confirm, and the outcome of each is at `confirmation_depth`.
     #[error(
         "{input}, which has paid {paid_sat} sat; {}",
@@ -175,8 +175,8 @@ impl Wallet {
         approval: Approval,
         now_s: u64,
     ) -> Result<WithdrawalReceipt, WithdrawalError> {
-        let Act::Withdraw(withdrawal) = &approval.proposal.act else {
-            return Err(WithdrawalError::WrongAct);
+        let AdminOperation::Withdraw(withdrawal) = &approval.proposal.admin_operation else {
+            return Err(WithdrawalError::WrongAdminOperation);
         };
         let (withdrawal, mut transfer_fees_sat) = (&mut withdrawal.clone(), BTreeMap::new());
         let mut statuses = (self
@@ -184,7 +184,7 @@ impl Wallet {
             .await)
             .map_err(WithdrawalError::Unknown)?;
         if statuses.is_empty() {
-            return Err(WithdrawalError::WrongAct);
+            return Err(WithdrawalError::WrongAdminOperation);
         }
         let confirmation_depth = self.backend.get_limits().confirmation_depth;
         let transferred_sat = ((0..).zip(withdrawal.parts.iter().zip(&statuses)))
@@ -267,7 +267,7 @@ impl Wallet {
         statuses: &mut [PartStatus],
         has_effect: &mut bool,
     ) -> Result<(), WithdrawalError> {
-        let rpc = self.follower.get_rpc();
+        let rpc = self.chain_tracker.get_rpc();
         let estimate = rpc.get_fee_estimate(TARGET_BLOCKS).await?;
         self.load_withdrawals().await?;
         let mut signed = Vec::new();
@@ -340,7 +340,8 @@ impl Wallet {
                 is_confirmed: false,
                 ..
             } = status
-                && let Some(transaction) = find_transaction(self.follower.get_rpc(), txid).await
+                && let Some(transaction) =
+                    find_transaction(self.chain_tracker.get_rpc(), txid).await
             {
                 self.store_withdrawal(account, &transaction).await?;
             }
@@ -373,7 +374,7 @@ impl Wallet {
         replaced: Option<Txid>,
     ) -> Result<Option<(Transaction, Lease)>, WithdrawalError> {
         let original = match replaced {
-            Some(txid) => Some(self.follower.get_rpc().get_mempool_entry(txid).await?),
+            Some(txid) => Some(self.chain_tracker.get_rpc().get_mempool_entry(txid).await?),
             None => None,
         };
         let terms = ClaimCosts {
@@ -476,14 +477,20 @@ impl Wallet {
     /// that can still confirm. After a failure, such an input counts as unspent.
     async fn restore_removed_parents(&self, inputs: &[OutPoint]) -> BTreeMap<Txid, Removal> {
         let unknown = inputs.iter().filter(|outpoint| {
-            !self.follower.get_unspent_output(outpoint).is_found()
-                && !self.follower.get_account_spend_depth(outpoint).is_found()
+            !self.chain_tracker.get_unspent_output(outpoint).is_found()
+                && !self
+                    .chain_tracker
+                    .get_account_spend_depth(outpoint)
+                    .is_found()
         });
         let txids = BTreeSet::from_iter(unknown.map(|outpoint| outpoint.txid));
         if txids.is_empty() {
             return BTreeMap::new();
         }
-        let removals = self.follower.get_rpc().restore_removed_transactions(&txids);
+        let removals = self
+            .chain_tracker
+            .get_rpc()
+            .restore_removed_transactions(&txids);
         removals.await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot search the stale blocks for a withdrawal's inputs");
             BTreeMap::new()
@@ -504,7 +511,7 @@ impl Wallet {
         let removals = self.restore_removed_parents(&input_lists.concat()).await;
         let is_orphaned = |outpoint: &OutPoint| removals.contains_key(&outpoint.txid);
         let snapshot =
-            ChainSnapshot::search_spends(self.follower.get_rpc(), &input_lists, is_orphaned)
+            ChainSnapshot::search_spends(self.chain_tracker.get_rpc(), &input_lists, is_orphaned)
                 .await?;
         let mut statuses = Vec::new();
         for (part, outpoints) in withdrawal.parts.iter().zip(&input_lists) {

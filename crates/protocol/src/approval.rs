@@ -1,4 +1,4 @@
-//! Administrative acts, each of which takes the approval of K device consoles.
+//! Admin operations, each of which takes the approval of K device consoles.
 
 use std::io;
 use std::num::NonZeroU32;
@@ -16,13 +16,13 @@ use crate::{
     Vote, VoterIndex,
 };
 
-/// An act that the operator is asked to approve.
+/// An admin operation that the operator is asked to approve.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
-    /// Unix time from which the act can no longer be approved or started.
+    /// Unix time from which the admin operation can no longer be approved or started.
     pub expires_at_s: u64,
-    /// The act.
-    pub act: Act,
+    /// The admin operation.
+    pub admin_operation: AdminOperation,
 }
 
 impl Statement for Proposal {
@@ -31,7 +31,7 @@ impl Statement for Proposal {
 
 /// What K consoles can authorize.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Act {
+pub enum AdminOperation {
     /// Changes limits, suspension or coordinator keys. After its expiry it spreads only as
     /// [`list_recorded_amendments`] allows.
     Amend(Settings),
@@ -61,8 +61,8 @@ pub enum Act {
     },
 }
 
-impl Act {
-    /// Returns the payment that the act allows.
+impl AdminOperation {
+    /// Returns the payment that the admin operation allows.
     pub fn get_payment(&self) -> Option<Payment> {
         match self {
             Self::Pay(payment) | Self::PayInvoice { payment, .. } => Some(*payment),
@@ -167,7 +167,7 @@ impl WithdrawalPart {
     }
 }
 
-/// The content of [`Act::ObsoleteWithdrawal`].
+/// The content of [`AdminOperation::ObsoleteWithdrawal`].
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ObsoleteWithdrawal {
     /// The recipient.
@@ -188,7 +188,7 @@ pub struct ObsoleteWithdrawal {
     pub required_input: OutPoint,
 }
 
-/// The first act of a recovery.
+/// The first admin operation of a recovery.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Freeze {
     /// The K remaining devices.
@@ -197,7 +197,7 @@ pub struct Freeze {
     pub coordinator_key: PublicIdentity,
 }
 
-/// The second act of a recovery, built from the reports of the frozen devices.
+/// The second admin operation of a recovery, built from the reports of the frozen devices.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryPlan {
     /// Exactly the frozen devices.
@@ -265,21 +265,21 @@ impl Approval {
         cluster.verify_quorum(&digest, &self.votes, 0).is_ok()
     }
 
-    /// Returns the act if K devices of the current roster approved it. Expiry is a separate check,
+    /// Returns the admin operation if K devices of the current roster approved it. Expiry is a separate check,
     /// [`check_expiry`].
-    pub fn verify(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
-        let act = self.verify_with_any_roster(cluster)?;
+    pub fn verify(&self, cluster: &Cluster) -> Result<&AdminOperation, Refusal> {
+        let admin_operation = self.verify_with_any_roster(cluster)?;
         Rule::ConsoleApproval.require(
             self.has_current_signatures(cluster),
             "approvals from after the last rotation",
             "earlier ones; approve the same file again",
         )?;
-        Ok(act)
+        Ok(admin_operation)
     }
 
-    /// Like [`Self::verify`], for an act that voters have recorded. A signature has no date, so a key
+    /// Like [`Self::verify`], for an admin operation that voters have recorded. A signature has no date, so a key
     /// that a rotation has replaced can still complete any other approval of its roster.
-    pub fn verify_with_any_roster(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
+    pub fn verify_with_any_roster(&self, cluster: &Cluster) -> Result<&AdminOperation, Refusal> {
         cluster.verify_quorum_of_any_roster(
             &cluster.hash_statement(&self.proposal),
             &self.votes,
@@ -288,7 +288,7 @@ impl Approval {
         let device_count = cluster.count_device_votes(&self.votes);
         let signer_count = usize::from(cluster.threshold().k());
         Rule::ConsoleApproval.require_at_least("device approvals", device_count, signer_count)?;
-        Ok(&self.proposal.act)
+        Ok(&self.proposal.admin_operation)
     }
 }
 
@@ -329,9 +329,12 @@ pub fn find_replacement_amendments(
     let reported = list_reported_amendments(cluster, reports, 0, required_count);
     let mut amendments = current.to_vec();
     for (own, other) in amendments.iter_mut().zip(&reported) {
-        let Proposal { expires_at_s, act } = &own.proposal;
+        let Proposal {
+            expires_at_s,
+            admin_operation,
+        } = &own.proposal;
         if *expires_at_s <= now_s
-            && other.proposal.act != *act
+            && other.proposal.admin_operation != *admin_operation
             && other.proposal.expires_at_s > *expires_at_s
         {
             *own = other.clone();
@@ -363,16 +366,16 @@ fn list_reported_amendments(
                 .checked_sub(1)?;
             Some((report.vote.voter, amendments.get(index as usize)?))
         });
-        // A change that was approved again has several approvals, so only the acts are compared.
+        // A change that was approved again has several approvals, so only the admin operations are compared.
         let mut approvals = stated.clone().map(|(_, approval)| approval);
         approvals.find(|approval| {
-            let act = &approval.proposal.act;
+            let admin_operation = &approval.proposal.admin_operation;
             let agreeing = stated
                 .clone()
-                .filter(|(_, other)| other.proposal.act == *act);
+                .filter(|(_, other)| other.proposal.admin_operation == *admin_operation);
             let voters: VoterSet = agreeing.map(|(voter, _)| voter).collect();
             voters.len() >= required_count
-                && matches!(act, Act::Amend(settings) if settings.version == version)
+                && matches!(admin_operation, AdminOperation::Amend(settings) if settings.version == version)
                 && approval.verify_with_any_roster(cluster).is_ok()
         })
     };
@@ -394,7 +397,7 @@ impl Settings {
         for amendment in amendments {
             let version = current.version + 1;
             current = match amendment.verify_with_any_roster(cluster)? {
-                Act::Amend(settings) if settings.version == version => settings,
+                AdminOperation::Amend(settings) if settings.version == version => settings,
                 _ => {
                     return Err(Refusal::Invalid(InvalidRequest::AmendmentOrder { version }));
                 }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, hash_tagged};
 
 use crate::{
-    Act, Approval, Attested, CertifiedState, Cluster, CommitmentId, InvalidRequest,
+    AdminOperation, Approval, Attested, CertifiedState, Cluster, CommitmentId, InvalidRequest,
     LocalCommitment, MAX_STEP_BYTES, Operation, Refusal, Settings, Slot, SlotReport, SlotState,
     Statement, Step, Transition, Update, Vote, check_size,
 };
@@ -36,13 +36,13 @@ pub struct ClosingVersion {
     pub preimages: Vec<[u8; 32]>,
 }
 
-/// The operations of a merged step up to its `HoldLocal`, as a step of their own.
+/// The operations of a merged step up to its `StoreLocalCommitment`, as a step of their own.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Hold {
     /// The settings under which it is judged; `None` for those of the manifest. An amendment that
     /// has expired counts too, because one voter may be the only one that has recorded it.
     pub amendment: Option<Arc<Approval>>,
-    /// `HoldLocal`, alone or after `StoreRemoteSecret`.
+    /// `StoreLocalCommitment`, alone or after `StoreRemoteSecret`.
     pub operations: Vec<Operation>,
     /// The devices' statements that `StoreRemoteSecret` needs.
     pub offer_statements: Vec<Vote>,
@@ -131,12 +131,12 @@ pub fn compute_rank(step_count: u64, hold: Option<&[Operation]>) -> u64 {
     step_count.saturating_mul(2) | u64::from(stores_secret)
 }
 
-/// Returns the operations up to `HoldLocal`, if `operations` start as those of a merged step must.
+/// Returns the operations up to `StoreLocalCommitment`, if `operations` start as those of a merged step must.
 pub fn find_hold(operations: &[Operation]) -> Option<&[Operation]> {
-    use Operation::{HoldLocal, StoreRemoteSecret};
+    use Operation::{StoreLocalCommitment, StoreRemoteSecret};
     match operations {
-        [HoldLocal { .. }, ..] => Some(&operations[..1]),
-        [StoreRemoteSecret { .. }, HoldLocal { .. }, ..] => Some(&operations[..2]),
+        [StoreLocalCommitment { .. }, ..] => Some(&operations[..1]),
+        [StoreRemoteSecret { .. }, StoreLocalCommitment { .. }, ..] => Some(&operations[..2]),
         _ => None,
     }
 }
@@ -179,12 +179,13 @@ impl Hold {
             .transpose()?
         {
             None => &cluster.manifest().settings,
-            Some(Act::Amend(settings)) => settings,
+            Some(AdminOperation::Amend(settings)) => settings,
             Some(_) => return Err(Refusal::Invalid(InvalidRequest::HoldApproval)),
         };
         check_size("hold", self, 2 * MAX_STEP_BYTES)?;
         let is_hold = find_hold(&self.operations).is_some_and(|hold| *hold == self.operations);
-        let Some(Operation::HoldLocal { updates, .. }) = self.operations.last().filter(|_| is_hold)
+        let Some(Operation::StoreLocalCommitment { updates, .. }) =
+            self.operations.last().filter(|_| is_hold)
         else {
             return Err(Refusal::Invalid(InvalidRequest::HoldOperations));
         };
@@ -270,7 +271,7 @@ impl SlotReport {
     /// Lists the holds of the pending merged steps on `parent`. They are not validated.
     pub fn list_holds(&self, parent: &CertifiedState) -> Vec<Hold> {
         let build_hold = |step: &Step| {
-            let is_named = |approval: &&Arc<Approval>| matches!(&approval.proposal.act, Act::Amend(settings) if settings.version == step.header.settings_version);
+            let is_named = |approval: &&Arc<Approval>| matches!(&approval.proposal.admin_operation, AdminOperation::Amend(settings) if settings.version == step.header.settings_version);
             Some(Hold {
                 amendment: self.amendments.iter().find(is_named).cloned(),
                 operations: step.find_merged_hold()?.0.to_vec(),

@@ -24,12 +24,12 @@ pub enum InvalidRequest {
     #[error("the voter sent an invalid response")]
     UnexpectedResponse,
     #[error("the note has {length} bytes, above the limit of {limit_bytes}")]
-    NoteLength { length: usize, limit_bytes: usize },
+    StepMetadataLength { length: usize, limit_bytes: usize },
     #[error("expected the amendment to settings version {version}")]
     AmendmentOrder { version: u32 },
     #[error("the hold's approval is no amendment")]
     HoldApproval,
-    #[error("expected HoldLocal, alone or after StoreRemoteSecret")]
+    #[error("expected StoreLocalCommitment, alone or after StoreRemoteSecret")]
     HoldOperations,
     #[error("the slot holds no commitment of ours")]
     NoLocalCommitment,

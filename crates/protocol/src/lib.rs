@@ -8,7 +8,7 @@
 //! | what devices sign | [`SigningTarget`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | a close after a split vote | [`BallotEntry`], [`BallotProposal`] |
 //! | which outputs pay for a claim | [`Budget`], [`AdmissionStatement`], [`EndStatement`] |
-//! | a received payment | [`Receipt`], [`PartHolds`], [`Settlement`] |
+//! | a received payment | [`InboundPayment`], [`PartHolds`], [`Settlement`] |
 //! | a change of the roster | [`Seal`], [`Lineage`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
@@ -25,6 +25,7 @@ mod epoch;
 pub mod fee_outputs;
 mod funding_height;
 pub mod history;
+mod inbound_payment;
 mod invalid_request;
 pub mod ledger;
 mod legacy;
@@ -37,7 +38,6 @@ mod own_keys;
 mod point;
 mod preimage_record;
 mod quorum;
-mod receipt;
 mod refusal;
 mod rotation;
 mod rule;
@@ -63,10 +63,13 @@ pub use close::*;
 pub use cluster::*;
 pub use decision::*;
 pub use epoch::{Epoch, Liveness, LivenessCounter, SignedEpoch};
+pub use inbound_payment::*;
 pub use invalid_request::InvalidRequest;
 pub use legacy::allowance::Allowance;
 pub use legacy::fee_lock::{FeeLock, LockedFee, SignedFeeLock};
-pub use legacy::receipt::{LegacyReceipt, LegacyReceiptHeader, LegacyReceiptStage};
+pub use legacy::inbound_payment::{
+    LegacyInboundPayment, LegacyInboundPaymentHeader, LegacyInboundPaymentStage,
+};
 pub use legacy::share_assignment::ShareAssignment;
 pub use legacy::table_backing::TableBacking;
 pub use manifest::*;
@@ -76,7 +79,6 @@ pub use overview::*;
 pub use point::*;
 pub use preimage_record::*;
 pub use quorum::*;
-pub use receipt::*;
 pub use refusal::*;
 pub use rotation::*;
 pub use rule::*;

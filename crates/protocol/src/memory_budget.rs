@@ -26,7 +26,7 @@ const ORDINARY_BYTES: usize = 32 << 10;
 /// An HTLC with the peer's signatures on two commitments.
 const HTLC_BYTES: usize = 320;
 
-/// A recorded preimage or a fulfilled ticket. An HTLC without a removal counts one already, so a
+/// A recorded preimage or a fulfilled offer id. An HTLC without a removal counts one already, so a
 /// settlement adds nothing.
 const FULFILLMENT_BYTES: usize = 64;
 
@@ -116,7 +116,7 @@ pub(crate) fn check_step_above_budget(
             validation_context.settings.limits.allowance_slot,
         ]
         .contains(&state.slot),
-        Some(_) if is_ticket_cleanup(step, parent, state) => true,
+        Some(_) if is_offer_id_cleanup(step, parent, state) => true,
         Some(channel) => {
             check_funding(channel, validation_context).is_ok()
                 && estimate_list_bytes(state).max(count_encoded_bytes(step)) <= max_bytes
@@ -125,14 +125,14 @@ pub(crate) fn check_step_above_budget(
     is_admitted.then_some(()).ok_or(Missing::Capacity.into())
 }
 
-/// Tells whether `step` only takes a channel's ownership or cancels tickets, within sizes that
+/// Tells whether `step` only takes a channel's ownership or cancels offer ids, within sizes that
 /// `max_slot_count` bounds. A closed or unfunded channel needs such steps too.
-fn is_ticket_cleanup(step: &Step, parent: Option<&SlotState>, state: &SlotState) -> bool {
+fn is_offer_id_cleanup(step: &Step, parent: Option<&SlotState>, state: &SlotState) -> bool {
     let max_list_bytes = UNCOUNTED_LIST_BYTES.max(parent.map_or(0, estimate_list_bytes));
     (step.operations.iter()).all(|operation| {
         matches!(
             operation,
-            Operation::RaiseTicketFloor(_) | Operation::CancelTicket(_)
+            Operation::RaiseOfferIdFloor(_) | Operation::CancelOfferId(_)
         )
     }) && count_encoded_bytes(step) <= UNCOUNTED_LIST_BYTES
         && estimate_list_bytes(state) <= max_list_bytes
@@ -143,12 +143,12 @@ fn estimate_list_bytes(state: &SlotState) -> usize {
     let Some(channel) = &state.channel else {
         return 0;
     };
-    let tickets = &channel.tickets;
+    let offer_ids = &channel.offer_ids;
     let unremoved = channel.htlcs.iter().filter(|live| live.removal.is_none());
     HTLC_BYTES * (channel.htlcs.len() + channel.replaced_htlcs.len())
-        + FULFILLMENT_BYTES * (unremoved.count() + tickets.fulfilled.len())
+        + FULFILLMENT_BYTES * (unremoved.count() + offer_ids.fulfilled.len())
         + BUDGET_BYTES * state.budgets.len()
-        + size_of_val(&tickets.used[..])
-        + size_of_val(&tickets.released[..])
+        + size_of_val(&offer_ids.used[..])
+        + size_of_val(&offer_ids.released[..])
         + (channel.funding_terms.as_ref()).map_or(0, |terms| size_of_val(&terms.inputs[..]))
 }

@@ -15,7 +15,7 @@ pub struct OfferStatement {
     pub slot: Slot,
     /// The commitment number.
     pub number: u64,
-    /// The digest of the commitment's content, and of the ticket and the backing of each newly
+    /// The digest of the commitment's content, and of the offer id and the backing of each newly
     /// offered HTLC. Two versions can have equal transactions and different backings.
     pub version: Digest,
 }

@@ -58,8 +58,8 @@ impl ChannelSummary {
     /// Returns `None` if `state` has no channel.
     pub fn new(state: &SlotState) -> Option<Self> {
         let channel = state.channel.as_ref()?;
-        let unbudgeted = (state.list_routes())
-            .filter(|(live, route)| channel.is_unbudgeted(&live.htlc, route.amount_msat));
+        let unbudgeted = (state.list_circuits())
+            .filter(|(live, circuit)| channel.is_unbudgeted(&live.htlc, circuit.amount_msat));
         Some(Self {
             funding_outpoint: channel.parameters().funding_outpoint,
             // Only a channel that has been ready has the peer's point 1.
@@ -68,7 +68,9 @@ impl ChannelSummary {
             capacity_sat: channel.parameters().funding_sat,
             htlc_count: channel.htlcs.len() as u64,
             nearest_htlc_expiry: channel.htlcs.iter().map(|live| live.htlc.cltv_expiry).min(),
-            unbudgeted_sat: unbudgeted.map(|(_, route)| route.amount_msat / 1000).sum(),
+            unbudgeted_sat: unbudgeted
+                .map(|(_, circuit)| circuit.amount_msat / 1000)
+                .sum(),
             max_commitment_weight: channel.compute_max_commitment_weight(),
         })
     }

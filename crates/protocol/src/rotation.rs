@@ -32,7 +32,7 @@ const CLOSE_LIMITS_TAG: [u8; 4] = *b"clsl";
 pub struct Lineage {
     /// The id under the first manifest.
     pub cluster_id: Digest,
-    /// The voters of each earlier roster, oldest first. Their certificates and recorded acts stay valid.
+    /// The voters of each earlier roster, oldest first. Their certificates and recorded admin operations stay valid.
     pub earlier_voters: Vec<Vec<PublicIdentity>>,
     /// The secrets that existed at the last rotation.
     pub carried: Arc<CarriedSecrets>,

@@ -82,11 +82,11 @@ define_rules! {
     Funding = "funding",
     /// A sweep, penalty, anchor or HTLC transaction pays our wallet or a second-level output.
     ClaimDestination = "claim_destination",
-    /// The fee of such a transaction is at most a fraction of the value at stake.
+    /// The fee of such a transaction is at most a fraction of the value at risk.
     ClaimFee = "claim_fee",
     /// A withdrawal matches an approval.
     Withdrawal = "withdrawal",
-    /// An administrative act has K unexpired console approvals.
+    /// An admin operation has K unexpired console approvals.
     ConsoleApproval = "console_approval",
     /// A forward has its budgets or fits `max_unbudgeted_sat`, and the node cannot spend the fee reserve.
     FeeReserve = "fee_reserve",

@@ -18,7 +18,7 @@ pub struct Settings {
     pub node_key: PublicIdentity,
     /// Keys that may read records, close, sweep and punish.
     pub watchtower_keys: Vec<PublicIdentity>,
-    /// Keys that may only read, and submit approved acts. They are not coordinators.
+    /// Keys that may only read, and submit approved admin operations. They are not coordinators.
     pub operator_keys: Vec<PublicIdentity>,
     /// While set, devices sign no newly offered HTLC. Settlements and closes continue.
     pub suspended: bool,
@@ -161,7 +161,7 @@ pub struct Limits {
     pub anchor_reserve_sat: u64,
     /// Largest fee that we pay in a mutual close.
     pub max_closing_fee_sat: u64,
-    /// Largest fee of a sweep, penalty, anchor or HTLC transaction, relative to the value at stake.
+    /// Largest fee of a sweep, penalty, anchor or HTLC transaction, relative to the value at risk.
     pub max_claim_fee_percent: u8,
     /// Highest feerate of a transaction whose fee the wallet pays, and of an uncontested sweep.
     pub max_bump_feerate_per_kw: u32,

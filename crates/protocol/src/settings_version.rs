@@ -48,14 +48,14 @@ pub(crate) fn check_settings_versions(
         Ok::<_, Refusal>(())
     };
     let check_offer = |live: &LiveHtlc| match live.get_backing() {
-        Some((_, Backing::Forward(source))) => {
+        Some((_, Backing::Forward(incoming_htlc_id))) => {
             check_version(state.settings_version)?;
-            let incoming_state = validation_context.get_state(source.slot)?;
+            let incoming_state = validation_context.get_state(incoming_htlc_id.slot)?;
             check_version(incoming_state.settings_version)?;
-            // A later step under the current version leaves the routes of earlier ones in place.
+            // A later step under the current version leaves the circuits of earlier ones in place.
             let incoming = incoming_state.get_channel()?;
             if let Err(violation) = check_fee_exposure(incoming, &current.limits) {
-                // Under an unchanged limit the route has passed this check, and only later HTLCs fail it.
+                // Under an unchanged limit the circuit has passed this check, and only later HTLCs fail it.
                 for version in 0..current.version {
                     if get_settings(version)?.limits.max_dust_exposure_sat
                         > current.limits.max_dust_exposure_sat
@@ -64,12 +64,13 @@ pub(crate) fn check_settings_versions(
                     }
                 }
             }
-            let mut routed = incoming_state.list_routes().map(|(live, _)| live);
-            if routed.any(|live| live.htlc.id == source.htlc_id && incoming.is_dust(live)) {
+            let mut routed = incoming_state.list_circuits().map(|(live, _)| live);
+            if routed.any(|live| live.htlc.id == incoming_htlc_id.htlc_id && incoming.is_dust(live))
+            {
                 require_current(
                     check_dust_of_format(
                         earlier_format,
-                        source.slot,
+                        incoming_htlc_id.slot,
                         incoming,
                         Side::Remote,
                         &current.limits,
@@ -80,7 +81,7 @@ pub(crate) fn check_settings_versions(
             Ok(())
         }
         Some((_, Backing::Payment | Backing::DailyLimit)) => check_version(state.settings_version),
-        Some((_, Backing::Probe)) | None => Ok(()),
+        Some((_, Backing::PaddingHtlc)) | None => Ok(()),
     };
     (channel.htlcs.iter().filter(|live| live.is_newly_offered()))
         .try_for_each(|live| check_offer(live).map_err(|refusal| refusal.attribute_to_htlc(live)))

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    Act, Attested, Cluster, InvalidRequest, Refusal, Report, ReportRequest, SignedStep, Step,
-    Transition,
+    AdminOperation, Attested, Cluster, InvalidRequest, Refusal, Report, ReportRequest, SignedStep,
+    Step, Transition,
 };
 
 /// The largest encoding of a step. A step with 966 HTLCs in both commitments has a third of it.
@@ -123,7 +123,7 @@ impl Cluster {
             ..
         } = &report.statement;
         let are_consecutive = (u64::from(version) + 1..).zip(amendments).all(|(expected, approval)| {
-            matches!(approval.verify_with_any_roster(self), Ok(Act::Amend(settings)) if u64::from(settings.version) == expected)
+            matches!(approval.verify_with_any_roster(self), Ok(AdminOperation::Amend(settings)) if u64::from(settings.version) == expected)
         });
         if *request != ReportRequest::for_amendments(version)
             || !slots.is_empty()

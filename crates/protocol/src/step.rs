@@ -11,8 +11,8 @@ use lnquorum_crypto::{
 };
 
 use crate::{
-    AllowanceUpdate, Approval, Attested, Backing, Cluster, InvalidRequest, PeerSignatures,
-    PointProposal, Refusal, Route, ShareAssignment, Slot, Statement, Ticket, Vote,
+    AllowanceUpdate, Approval, Attested, Backing, Cluster, InvalidRequest, OfferId, PaymentCircuit,
+    PeerSignatures, PointProposal, Refusal, ShareAssignment, Slot, Statement, Vote,
 };
 
 /// What a vote is on.
@@ -153,7 +153,7 @@ pub enum Operation {
         proof: Option<Box<SignatureProof>>,
     },
     /// Records one version of our commitment `number`.
-    HoldLocal {
+    StoreLocalCommitment {
         /// The commitment number.
         number: u64,
         /// The peer's updates since its last `commitment_signed`.
@@ -175,26 +175,26 @@ pub enum Operation {
         /// The incoming HTLC.
         htlc_id: u64,
         /// The forward.
-        route: Route,
+        circuit: PaymentCircuit,
     },
-    /// Removes the route of an incoming HTLC, so that it can be failed or routed again. Unless the
-    /// outgoing channel lists the ticket as released, the step must also fail the HTLC or bar its routes.
+    /// Removes the circuit of an incoming HTLC, so that it can be failed or routed again. Unless the
+    /// outgoing channel lists the offer id as released, the step must also fail the HTLC or bar its circuits.
     UnrouteHtlc {
         /// The incoming HTLC.
         htlc_id: u64,
         /// Why the forward can never be paid.
         evidence: Evidence,
     },
-    /// Releases an unused ticket, for a route whose HTLC will not be offered.
-    CancelTicket(Ticket),
-    /// Marks all tickets below this one as used, which shortens the list of used tickets.
-    RaiseTicketFloor(Ticket),
-    /// Drops a released ticket, once the step that removed its route is certified.
-    ForgetRelease(Ticket),
+    /// Releases an unused offer id, for a circuit whose HTLC will not be offered.
+    CancelOfferId(OfferId),
+    /// Marks all offer ids below this one as used, which shortens the list of used offer ids.
+    RaiseOfferIdFloor(OfferId),
+    /// Drops a released offer id, once the step that removed its circuit is certified.
+    ForgetRelease(OfferId),
     /// Drops a preimage, once its incoming HTLC is settled.
     ForgetPreimage {
-        /// The forward's ticket.
-        ticket: Ticket,
+        /// The forward's offer id.
+        offer_id: OfferId,
         /// Why the incoming HTLC needs the preimage no longer.
         evidence: Evidence,
     },
@@ -205,14 +205,14 @@ pub enum Operation {
         /// The payment.
         payment_hash: [u8; 32],
         /// The part.
-        route: Route,
+        circuit: PaymentCircuit,
     },
-    /// Returns the amount of a part whose ticket is released.
+    /// Returns the amount of a part whose offer id is released.
     UnroutePayment {
         /// The payment.
         payment_hash: [u8; 32],
         /// The part.
-        route: Route,
+        circuit: PaymentCircuit,
     },
     /// Drops a payment. Approvals that expire no later than its own can then not be added.
     RemovePayment {
@@ -223,8 +223,8 @@ pub enum Operation {
     UpdateLegacyAllowances(Box<AllowanceUpdate>),
     /// Records that the node is about to send `shutdown`, so that any later node repeats it.
     BeginShutdown,
-    /// Records that an incoming HTLC without a route never gets one.
-    BarRoutes {
+    /// Records that an incoming HTLC without a circuit never gets one.
+    BarCircuits {
         /// The incoming HTLC.
         htlc_id: u64,
     },
@@ -255,7 +255,7 @@ pub enum Operation {
         /// The payment.
         payment_hash: [u8; 32],
         /// The part.
-        route: Route,
+        circuit: PaymentCircuit,
         /// Whether to record the failure. It is `false` if an approval overrides an unknown outcome.
         is_failed: bool,
     },
@@ -268,8 +268,8 @@ pub enum Operation {
     EndBudgets(Vec<crate::BudgetVotes>),
     /// Replaces [`crate::SlotState::fee_output_plan`], on [`crate::Limits::allowance_slot`].
     PublishFeeOutputPlan(Arc<crate::fee_outputs::FeeOutputPlan>),
-    /// Adds and removes the receipts of received payments, on [`crate::PAYMENT_SLOT`].
-    UpdateReceipts(crate::ReceiptUpdate),
+    /// Adds and removes the inbound payment records of received payments, on [`crate::PAYMENT_SLOT`].
+    UpdateInboundPayments(crate::InboundPaymentUpdate),
     /// Trims the node's data log and appends to it, on [`crate::PAYMENT_SLOT`].
     UpdateDataLog(crate::DataLogUpdate),
 }
@@ -329,7 +329,7 @@ impl Statement for SlotStatement {
 pub struct Opening {
     /// The peer's node id.
     pub peer_id: [u8; 33],
-    /// The ledger's height, from which a follower looks for the funding output.
+    /// The ledger's height, from which a chain tracker looks for the funding output.
     pub open_height: u32,
     /// Who funds the channel.
     pub funder: Side,
@@ -358,7 +358,7 @@ pub struct Opening {
 }
 
 /// A BOLT 2 update that we send.
-pub type LocalUpdate = Update<(Ticket, Backing)>;
+pub type LocalUpdate = Update<(OfferId, Backing)>;
 
 /// A BOLT 2 update that the peer sent.
 pub type RemoteUpdate = Update<()>;
@@ -374,7 +374,7 @@ pub enum Update<F> {
         payment_hash: [u8; 32],
         /// The expiry.
         cltv_expiry: u32,
-        /// For our HTLCs, the ticket and the backing.
+        /// For our HTLCs, the offer id and the backing.
         funding: F,
     },
     /// `update_fulfill_htlc`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Act, Approval, Cluster, Proposal, VoterIndex};
+use lnquorum_protocol::{AdminOperation, Approval, Cluster, Proposal, VoterIndex};
 use lnquorum_storage::{StorageError, Watermark};
 
 use crate::file::Record;
@@ -44,11 +44,11 @@ pub fn get_unix_time_s() -> u64 {
         .as_secs()
 }
 
-/// Approves `act` for one hour on the first K consoles of the local test cluster in
-/// `cluster_directory`. `amendments` is empty unless `act` is an amendment after the first.
+/// Approves `admin_operation` for one hour on the first K consoles of the local test cluster in
+/// `cluster_directory`. `amendments` is empty unless `admin_operation` is an amendment after the first.
 pub fn approve_locally(
     cluster_directory: &Path,
-    act: Act,
+    admin_operation: AdminOperation,
     amendments: Vec<Arc<Approval>>,
 ) -> Result<ProposalFile, ApprovalError> {
     let get_directory = |device| cluster_directory.join(Name::Device(device).to_string());
@@ -57,7 +57,7 @@ pub fn approve_locally(
     let now_s = get_unix_time_s();
     let proposal = Proposal {
         expires_at_s: now_s + LOCAL_PROPOSAL_LIFETIME_S,
-        act,
+        admin_operation,
     };
     let mut file = ProposalFile::new(&cluster, proposal, amendments)?;
     for device in file
@@ -109,9 +109,9 @@ impl Console {
                 self.directory.name
             )));
         }
-        if let Act::Amend(settings) = file.act()
+        if let AdminOperation::Amend(settings) = file.admin_operation()
             && let Some(earlier) = self.read_log()?.0.get(&settings.version)
-            && earlier.act != *file.act()
+            && earlier.admin_operation != *file.admin_operation()
         {
             return Err(ApprovalError::ConflictingAmendment {
                 version: settings.version,
@@ -130,7 +130,7 @@ impl Console {
         let _lock = self.lock_directory()?;
         self.check_proposal(file, now_s)?;
         let proposal = &file.approval.proposal;
-        if let Act::Amend(settings) = &proposal.act {
+        if let AdminOperation::Amend(settings) = &proposal.admin_operation {
             let mut log = self.read_log()?;
             let logged = log
                 .0

@@ -11,8 +11,8 @@ use lnquorum_channel::invoice::{DecodedInvoice, InvoiceError};
 use lnquorum_crypto::{DeviceSet, Digest};
 use lnquorum_protocol::spend::{Account, MAX_SPEND_INPUT_COUNT};
 use lnquorum_protocol::{
-    Act, Approval, Cluster, MAX_AMENDMENTS_BYTES, MAX_WITHDRAWAL_INPUT_COUNT, ManifestError,
-    PAYMENT_SLOT, Proposal, Refusal, Settings, Withdrawal, check_size,
+    AdminOperation, Approval, Cluster, MAX_AMENDMENTS_BYTES, MAX_WITHDRAWAL_INPUT_COUNT,
+    ManifestError, PAYMENT_SLOT, Proposal, Refusal, Settings, Withdrawal, check_size,
 };
 
 use crate::file::Record;
@@ -60,10 +60,10 @@ pub enum ApprovalError {
         /// The time since its expiry.
         age_s: u64,
     },
-    /// This release no longer carries out the act.
+    /// This release no longer carries out the admin operation.
     #[error("the proposal is from an earlier release; propose it again")]
     Obsolete,
-    /// The act makes no sense, or the file is inconsistent.
+    /// The admin operation makes no sense, or the file is inconsistent.
     #[error("invalid proposal: {0}")]
     Invalid(String),
     /// Two amendments with one version would split the voters.
@@ -102,7 +102,7 @@ impl From<Refusal> for ApprovalError {
 }
 
 impl ProposalFile {
-    /// Returns a valid file without signatures. `amendments` is empty unless the act is one.
+    /// Returns a valid file without signatures. `amendments` is empty unless the admin operation is one.
     pub fn new(
         cluster: &Cluster,
         proposal: Proposal,
@@ -145,7 +145,7 @@ impl ProposalFile {
         for path in other_paths {
             let copy = load_copy(path)?;
             if copy.approval.proposal != merged.approval.proposal {
-                let field = match copy.act() == merged.act() {
+                let field = match copy.admin_operation() == merged.admin_operation() {
                     true => "expiry",
                     false => "act",
                 };
@@ -183,9 +183,9 @@ impl ProposalFile {
         self.write(path)
     }
 
-    /// Returns the act.
-    pub fn act(&self) -> &Act {
-        &self.approval.proposal.act
+    /// Returns the admin operation.
+    pub fn admin_operation(&self) -> &AdminOperation {
+        &self.approval.proposal.admin_operation
     }
 
     /// Returns the devices whose signatures the file has.
@@ -193,7 +193,7 @@ impl ProposalFile {
         self.approval.votes.iter().map(|vote| vote.voter).collect()
     }
 
-    /// Checks the cluster, the signatures so far, the earlier amendments and the act's values.
+    /// Checks the cluster, the signatures so far, the earlier amendments and the admin operation's values.
     pub fn verify(&self, cluster: &Cluster) -> Result<(), ApprovalError> {
         if self.cluster_id != *cluster.id() {
             return Err(ApprovalError::ForeignCluster(self.cluster_id));
@@ -208,17 +208,22 @@ impl ProposalFile {
                 "a voter that cannot approve it has signed it".into(),
             ));
         }
-        validate_act(cluster, &base, &proposal.act).map_err(ApprovalError::Invalid)
+        validate_admin_operation(cluster, &base, &proposal.admin_operation)
+            .map_err(ApprovalError::Invalid)
     }
 
-    /// Requires that the voters have capacity for the act of a verified file, if it is an amendment,
+    /// Requires that the voters have capacity for the admin operation of a verified file, if it is an amendment,
     /// and for later replacements of a stolen key. An approved one would reserve its version.
     pub(crate) fn check_amendment_capacity(&self, cluster: &Cluster) -> Result<(), ApprovalError> {
-        let Act::Amend(settings) = self.act() else {
+        let AdminOperation::Amend(settings) = self.admin_operation() else {
             return Ok(());
         };
-        let base = match self.amendments.last().map(|last| &last.proposal.act) {
-            Some(Act::Amend(base)) => base,
+        let base = match self
+            .amendments
+            .last()
+            .map(|last| &last.proposal.admin_operation)
+        {
+            Some(AdminOperation::Amend(base)) => base,
             _ => &cluster.manifest().settings,
         };
         let revokes_key = base.node_key != settings.node_key
@@ -242,16 +247,16 @@ impl ProposalFile {
 
     /// Returns the devices that can approve: those that a recovery names, or else all.
     pub fn get_required_devices(&self, cluster: &Cluster) -> DeviceSet {
-        match self.act() {
-            Act::Freeze(freeze) => freeze.devices,
-            Act::Recover(plan) => plan.devices,
+        match self.admin_operation() {
+            AdminOperation::Freeze(freeze) => freeze.devices,
+            AdminOperation::Recover(plan) => plan.devices,
             _ => cluster.threshold().devices(),
         }
     }
 
     /// Requires an expiry after `now_s`, by at most [`MAX_PROPOSAL_LIFETIME_S`].
     pub fn check_expiry(&self, now_s: u64) -> Result<(), ApprovalError> {
-        if let Act::ObsoleteWithdrawal(_) = self.act() {
+        if let AdminOperation::ObsoleteWithdrawal(_) = self.admin_operation() {
             return Err(ApprovalError::Obsolete);
         }
         let expires_at_s = self.approval.proposal.expires_at_s;
@@ -299,11 +304,15 @@ pub fn decode_invoice(cluster: &Cluster, text: &str) -> Result<DecodedInvoice, I
     DecodedInvoice::parse(text, network.unwrap_or(Network::Regtest))
 }
 
-fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), String> {
+fn validate_admin_operation(
+    cluster: &Cluster,
+    base: &Settings,
+    admin_operation: &AdminOperation,
+) -> Result<(), String> {
     let max_amount_sat = Amount::MAX_MONEY.to_sat();
-    match act {
-        Act::Amend(settings) => validate_amendment(cluster, base, settings),
-        Act::Pay(payment) => {
+    match admin_operation {
+        AdminOperation::Amend(settings) => validate_amendment(cluster, base, settings),
+        AdminOperation::Pay(payment) => {
             check_range("amount_msat", payment.amount_msat, 1, max_amount_sat * 1000)?;
             check_range(
                 "fee_limit_msat",
@@ -312,31 +321,31 @@ fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), Str
                 max_amount_sat * 1000,
             )
         }
-        Act::PayInvoice { payment, invoice } => {
+        AdminOperation::PayInvoice { payment, invoice } => {
             let decoded = decode_invoice(cluster, invoice).map_err(|error| error.to_string())?;
             if decoded.text != *invoice || decoded.payment_hash != payment.payment_hash {
                 return Err("payment_hash is not that of the invoice".into());
             }
             (decoded.select_amount_msat(Some(payment.amount_msat)))
                 .map_err(|error| error.to_string())?;
-            validate_act(cluster, base, &Act::Pay(*payment))
+            validate_admin_operation(cluster, base, &AdminOperation::Pay(*payment))
         }
-        Act::Push {
+        AdminOperation::Push {
             slot: PAYMENT_SLOT, ..
         } => Err(format!("slot {PAYMENT_SLOT} is never a channel")),
-        Act::Push { amount_msat, .. } => {
+        AdminOperation::Push { amount_msat, .. } => {
             check_range("amount_msat", *amount_msat, 1, max_amount_sat * 1000)
         }
-        Act::Withdraw(withdrawal) => validate_withdrawal(cluster, withdrawal),
-        Act::ObsoleteWithdrawal(_) => Ok(()),
-        Act::Freeze(freeze) => {
+        AdminOperation::Withdraw(withdrawal) => validate_withdrawal(cluster, withdrawal),
+        AdminOperation::ObsoleteWithdrawal(_) => Ok(()),
+        AdminOperation::Freeze(freeze) => {
             validate_devices(cluster, freeze.devices)?;
             match cluster.find_voter(&freeze.coordinator_key) {
                 Some(voter) => Err(format!("coordinator_key is the key of voter {voter}")),
                 None => Ok(()),
             }
         }
-        Act::Recover(plan) => {
+        AdminOperation::Recover(plan) => {
             validate_devices(cluster, plan.devices)?;
             if !plan
                 .commitments

@@ -46,7 +46,7 @@ pub struct RosterFile {
     pub witness_count: u8,
     /// Whether this is a test cluster, whose voters may share a host.
     pub is_local: bool,
-    /// Whether the operator's key may only read and submit approved acts. In a roster of format 1
+    /// Whether the operator's key may only read and submit approved admin operations. In a roster of format 1
     /// or 2, it is a watchtower key.
     pub restricts_operator: bool,
     /// See [`Roster::forbids_merged_steps`]. It is false in a roster of formats 1 to 4.

@@ -26,13 +26,14 @@ impl Simulation {
             self.get_machine(voter).host.core.allow_dormancy();
         }
         if self.plan.has_followers() {
-            let follower = match self.plan.sources.has_light_voters && voter < self.plan.shape.0 {
-                true => self.start_light_follower(),
-                false => self.start_follower(Some(LedgerHost::Voter(voter)), &process),
-            };
+            let chain_tracker =
+                match self.plan.sources.has_light_voters && voter < self.plan.shape.0 {
+                    true => self.start_light_chain_tracker(),
+                    false => self.start_chain_tracker(Some(LedgerHost::Voter(voter)), &process),
+                };
             let machine = &mut *self.get_machine(voter);
-            machine.host.ledger = std::sync::Arc::new(follower.clone());
-            machine.follower = Some(follower);
+            machine.host.ledger = std::sync::Arc::new(chain_tracker.clone());
+            machine.chain_tracker = Some(chain_tracker);
             let writes = machine.take_writes();
             machine.host.disk.apply_writes(writes);
         }
@@ -55,8 +56,8 @@ impl Simulation {
         machine.is_due_earlier.notify_one();
         machine.host.now_s = self.get_time_s();
         machine.host.connection_epoch = envelope.connection_epoch.clone();
-        let progress = match (&envelope.request, &machine.follower) {
-            (Request::Ledger(request), Some(follower)) => {
+        let progress = match (&envelope.request, &machine.chain_tracker) {
+            (Request::Ledger(request), Some(chain_tracker)) => {
                 // Simulated blocks are 600 s apart, and so run ahead of the clocks.
                 let now_s = self
                     .ledger
@@ -64,7 +65,8 @@ impl Simulation {
                     .unwrap_or(0)
                     .max(machine.host.now_s);
                 let voter = &machine.host.core;
-                Reply::from(follower.serve_request(voter, envelope.sender, request, now_s)).into()
+                Reply::from(chain_tracker.serve_request(voter, envelope.sender, request, now_s))
+                    .into()
             }
             _ => (machine.host).start_request(envelope.sender, envelope.request.clone()),
         };

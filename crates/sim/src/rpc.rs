@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use lnquorum_ledger::{Follower, FollowerConfig, LightConfig, RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{
+    ChainTracker, ChainTrackerConfig, LightConfig, RpcClient, RpcError, RpcTransport,
+};
 use lnquorum_protocol::VoterIndex;
 use lnquorum_protocol::spend::Account;
 use parking_lot::Mutex;
@@ -76,25 +78,28 @@ impl Simulation {
     }
 
     /// Starts the ledger view of a process on `host`. Its calls never end once `process` is cancelled.
-    pub fn start_follower(
+    pub fn start_chain_tracker(
         &self,
         host: Option<LedgerHost>,
         process: &CancellationToken,
-    ) -> Follower {
+    ) -> ChainTracker {
         let rpc = self.connect_with_loss(host, process, self.rpc_loss_probability.clone());
-        let config = FollowerConfig::for_accounts(&self.keys.cluster, &Account::ALL);
-        Follower::start(rpc, config)
+        let config = ChainTrackerConfig::for_accounts(&self.keys.cluster, &Account::ALL);
+        ChainTracker::start(rpc, config)
     }
 
     /// Starts the ledger view of a light voter, which keeps nothing across a crash.
-    pub fn start_light_follower(&self) -> Follower {
+    pub fn start_light_chain_tracker(&self) -> ChainTracker {
         let cluster = &self.keys.cluster;
         let light = LightConfig::for_cluster(cluster, self.get_rng().random());
         let light = LightConfig {
             is_deterministic: true,
             ..light.expect("a run with light voters has a checkpoint")
         };
-        Follower::start_light(light, FollowerConfig::for_accounts(cluster, &Account::ALL))
+        ChainTracker::start_light(
+            light,
+            ChainTrackerConfig::for_accounts(cluster, &Account::ALL),
+        )
     }
 
     fn connect_with_loss(

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, TxOut};
 use futures::FutureExt;
 use lnquorum_crypto::IdentityKey;
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_protocol::{Checkpoint, Cluster, Limits, Request, Response, Slot, VoterIndex, Writes};
 use lnquorum_voter::ReplySchedule;
 use parking_lot::Mutex;
@@ -44,7 +44,7 @@ pub(super) struct Machine {
     /// Wakes the commit task.
     pub is_due_earlier: Rc<Notify>,
     /// The voter's own ledger view, unless it reads the ledger directly.
-    pub follower: Option<Follower>,
+    pub chain_tracker: Option<ChainTracker>,
     /// The writes of the sync in progress.
     pub syncing_writes: Option<Writes>,
     /// Cancelled when the process crashes.
@@ -59,9 +59,10 @@ impl Machine {
     /// Takes the voter's changes, and watches new funding outputs.
     pub fn take_writes(&mut self) -> Writes {
         let writes = self.host.core.take_writes();
-        if let Some(follower) = &self.follower {
-            (writes.funding_outpoints.iter())
-                .for_each(|&(outpoint, min_height)| follower.watch_funding(outpoint, min_height));
+        if let Some(chain_tracker) = &self.chain_tracker {
+            (writes.funding_outpoints.iter()).for_each(|&(outpoint, min_height)| {
+                chain_tracker.watch_funding(outpoint, min_height)
+            });
         }
         writes
     }
@@ -137,7 +138,7 @@ impl Simulation {
                 backup: Disk::default(),
                 replies: ReplySchedule::new(Instant::now().into_std()),
                 is_due_earlier: Rc::default(),
-                follower: None,
+                chain_tracker: None,
                 syncing_writes: None,
                 connections: process.child_token(),
                 process,

@@ -27,7 +27,7 @@ impl Simulation {
             (self.start_client(&self.watchtower_keys[index], None, ledger, &token)).await?;
         let watch = run_watchtower(
             client.clone(),
-            self.start_follower(Some(LedgerHost::Watchtower(index)), &token),
+            self.start_chain_tracker(Some(LedgerHost::Watchtower(index)), &token),
             POLL_INTERVAL,
             None,
         );

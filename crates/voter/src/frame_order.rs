@@ -17,7 +17,7 @@ pub(crate) fn move_certificates_last<J>(jobs: &mut [J], get_request: impl Fn(&J)
     }
     let others = (jobs.iter().map(&get_request)).filter(|request| !is_certificate(request));
     let needed_slots: BTreeSet<Slot> = others
-        .flat_map(|request| (request.slot().into_iter()).chain(iter_source_slots(request)))
+        .flat_map(|request| (request.slot().into_iter()).chain(iter_incoming_slots(request)))
         .collect();
     jobs.sort_by_key(|job| {
         let request = get_request(job);
@@ -35,7 +35,7 @@ fn is_certificate(request: &Request) -> bool {
 
 /// Lists the incoming channels of the forwards that `request` offers. A worker that lacks any other slot's
 /// certificate serves the request again after it.
-fn iter_source_slots(request: &Request) -> impl Iterator<Item = Slot> {
+fn iter_incoming_slots(request: &Request) -> impl Iterator<Item = Slot> {
     let operations = match request {
         Request::Propose { step, .. } => &step.step.operations[..],
         _ => &[],
@@ -46,9 +46,9 @@ fn iter_source_slots(request: &Request) -> impl Iterator<Item = Slot> {
     });
     updates.filter_map(|update| match update {
         Update::Add {
-            funding: (_, Backing::Forward(source)),
+            funding: (_, Backing::Forward(incoming_htlc_id)),
             ..
-        } => Some(source.slot),
+        } => Some(incoming_htlc_id.slot),
         _ => None,
     })
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_crypto::PublicIdentity;
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_protocol::{ConnectionEpoch, Reply, Request, Slot, Voter};
 use lnquorum_storage::Store;
 use lnquorum_transport::{Endpoint, FrameSender};
@@ -25,7 +25,7 @@ pub(crate) type JobScheduler = Scheduler<SenderSlot, Job>;
 pub(crate) struct Service {
     pub voter: Voter,
     pub store: Store,
-    pub ledger: Follower,
+    pub ledger: ChainTracker,
     pub endpoint: Endpoint,
     pub interceptor: Box<dyn Interceptor>,
     pub clock: Clock,

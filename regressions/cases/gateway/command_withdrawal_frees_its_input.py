@@ -13,7 +13,7 @@ def check_outputs():
         cluster.fund_script(cluster.call_gateway("GetInfo").wallet_script, 500_000)
         cluster.mine_blocks(1)
         cluster.call_gateway("ListOutputs")
-        approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 100_000)
+        approval = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", 100_000)
         txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
         if not IS_CONTROL:
             cluster.call_ledger("simevict", txid)

@@ -18,7 +18,7 @@ def check_withdrawals():
 
         def approve_withdrawal(lifetime_s):
             act = ("withdrawal", "--address", ADDRESS, "--amount-sat", AMOUNT_SAT)
-            return cluster.approve_act("--expires-in-s", lifetime_s, *act).read_bytes()
+            return cluster.approve_admin_operation("--expires-in-s", lifetime_s, *act).read_bytes()
 
         first = approve_withdrawal(3_600)
         second = None if IS_CONTROL else approve_withdrawal(7_200)

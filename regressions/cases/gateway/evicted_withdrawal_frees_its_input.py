@@ -12,7 +12,9 @@ def check_outputs():
         cluster.start_gateway()
         cluster.fund_script(cluster.call_gateway("GetInfo").wallet_script, 500_000)
         cluster.mine_blocks(1)
-        approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 100_000).read_bytes()
+        approval = cluster.approve_admin_operation(
+            "withdrawal", "--address", DESTINATION, "--amount-sat", 100_000
+        ).read_bytes()
         (txid,) = cluster.call_gateway("Withdraw", approval=approval).txids
         if not IS_CONTROL:
             cluster.call_ledger("simevict", txid[::-1].hex())

@@ -17,7 +17,7 @@ def check_withdrawal():
         cluster.fund_script(cluster.call_gateway("GetInfo").wallet_script, 1_000_000)
         cluster.mine_blocks(3)
         act = ("withdrawal", "--address", ADDRESS, "--amount-sat", 100_000)
-        path = cluster.approve_act("--expires-in-s", LIFETIME_S, *act)
+        path = cluster.approve_admin_operation("--expires-in-s", LIFETIME_S, *act)
         approval, expiry_s = path.read_bytes(), time.time() + LIFETIME_S + 1
         (txid,) = cluster.call_gateway("Withdraw", approval=approval).txids
         if not IS_CONTROL:

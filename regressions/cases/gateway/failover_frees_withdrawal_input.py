@@ -13,7 +13,7 @@ def check_outputs():
     with run_gateway_cluster() as cluster:
         cluster.fund_script(cluster.get_account_script(), 500_000)
         cluster.mine_blocks(1)
-        approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 100_000)
+        approval = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", 100_000)
         txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
         shutil.rmtree(cluster.node_directory / "data" / "withdrawals")
         if not IS_CONTROL:

@@ -16,7 +16,7 @@ def check_funding():
         # Leaves the broadcast of the funding transaction to BroadcastFunding.
         cluster.broadcast_transaction = lambda transaction: None
         channel = GatewayChannel(cluster, NODE, is_activated=False)
-        approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+        approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
         channel.call_slot("BroadcastFunding", **channel.funding_terms)
         # 250 sat/vB is more than a child can pay within `max_funding_fee_sat`.
         cluster.call_ledger("simsetminfeerate", 62_500)

@@ -20,7 +20,9 @@ def check_withdrawal():
         channel = GatewayChannel(cluster, NODE, is_activated=False)
         if IS_CONTROL:
             channel.call_slot("BroadcastFunding", **channel.funding_terms)
-        approval = cluster.approve_act("withdrawal", "--address", ADDRESS, "--amount-sat", AMOUNT_SAT).read_bytes()
+        approval = cluster.approve_admin_operation(
+            "withdrawal", "--address", ADDRESS, "--amount-sat", AMOUNT_SAT
+        ).read_bytes()
         first_status, _ = gateway.call_once("Withdraw", approval=approval)
         funding_status, _ = gateway.call_once("BroadcastFunding", slot=channel.slot, **channel.funding_terms)
         cluster.mine_blocks(6)

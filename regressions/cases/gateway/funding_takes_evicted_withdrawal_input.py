@@ -18,7 +18,9 @@ def check_withdrawal():
         # Leaves the broadcast of the funding transaction to BroadcastFunding.
         cluster.broadcast_transaction = lambda transaction: None
         channel = GatewayChannel(cluster, NODE, is_activated=False)
-        approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", AMOUNT_SAT).read_bytes()
+        approval = cluster.approve_admin_operation(
+            "withdrawal", "--address", DESTINATION, "--amount-sat", AMOUNT_SAT
+        ).read_bytes()
         (txid,) = cluster.call_gateway("Withdraw", approval=approval).txids
         if not IS_CONTROL:
             # Until the next block, the tracker does not restore it.

@@ -30,7 +30,7 @@ def check_funding():
             return gateway.call_once("BroadcastFunding", slot=channel.slot, **channel.funding_terms)
 
         parent.call_slot("BroadcastFunding", **parent.funding_terms)
-        approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+        approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
         if IS_CONTROL:
             cluster.mine_blocks(1)
         child.call_slot("BroadcastFunding", **child.funding_terms)

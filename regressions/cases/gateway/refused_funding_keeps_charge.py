@@ -15,7 +15,7 @@ LIMIT = "max_funding_fee_sat=500"
 
 def sign_during_amendment(cluster, request):
     """Returns the status and details of a SignFunding call that is sent while the gateway is paused."""
-    proposal = cluster.approve_act("limits", LIMIT)
+    proposal = cluster.approve_admin_operation("limits", LIMIT)
     with ThreadPoolExecutor(1) as executor:
         cluster.gateway.process.send_signal(signal.SIGSTOP)
         call = executor.submit(cluster.gateway.call_once, "SignFunding", 60, **request)

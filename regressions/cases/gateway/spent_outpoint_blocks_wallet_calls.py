@@ -26,7 +26,9 @@ def check_calls():
             cluster.broadcast_transaction(struct.pack("<IBB", 2, 0, 1) + body + b"\x01\x01\x51" + bytes(4))
         for _ in range(10):
             cluster.mine_blocks(200)
-        approval = cluster.approve_act("withdrawal", "--address", ADDRESS, "--amount-sat", 100_000).read_bytes()
+        approval = cluster.approve_admin_operation(
+            "withdrawal", "--address", ADDRESS, "--amount-sat", 100_000
+        ).read_bytes()
         receiving = GatewayChannel(cluster)
         receiving.commit_updates(PEER, build_addition(50_000_000, cluster.get_height() + 200))
         # Leaves the broadcast of this channel's funding transaction to BroadcastFunding.

@@ -17,8 +17,10 @@ def check_withdrawal():
         gateway = cluster.start_gateway()
         cluster.fund_script(cluster.call_gateway("GetInfo").wallet_script, 1_000_000)
         cluster.mine_blocks(3)
-        approval = cluster.approve_act("withdrawal", "--address", ADDRESS, "--amount-sat", 100_000).read_bytes()
-        amendment = cluster.approve_act("withdrawal-addresses", ADDRESS if IS_CONTROL else OTHER_ADDRESS)
+        approval = cluster.approve_admin_operation(
+            "withdrawal", "--address", ADDRESS, "--amount-sat", 100_000
+        ).read_bytes()
+        amendment = cluster.approve_admin_operation("withdrawal-addresses", ADDRESS if IS_CONTROL else OTHER_ADDRESS)
         cluster.run_command("approval", "submit", "--dir", cluster.directory / "device0", amendment)
         wait_until(
             lambda: all(

@@ -37,7 +37,7 @@ def check_invoice(cluster, is_control):
     cluster.run_command("setup", "init", "--dir", directory, "--exchange", exchange, *options)
     options = ("--manifest", device / "manifest.bin", "--fingerprint", fingerprint)
     cluster.run_command("setup", "join", "--dir", directory, *options)
-    proposal = cluster.approve_act("watchtowers", "--add", exchange / "watchtower1.identity")
+    proposal = cluster.approve_admin_operation("watchtowers", "--add", exchange / "watchtower1.identity")
     cluster.run_command("approval", "submit", "--dir", device, proposal)
     resume_release(cluster)
     if is_control:

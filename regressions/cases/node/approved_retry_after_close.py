@@ -20,7 +20,7 @@ AMOUNT_MSAT = 50_000_000
 def start_payment(channel, payment_hash):
     """Runs `pay` with a new approval."""
     terms = ("--payment-hash", payment_hash.hex(), "--amount-msat", AMOUNT_MSAT)
-    approval_path = channel.cluster.approve_act("payment", *terms)
+    approval_path = channel.cluster.approve_admin_operation("payment", *terms)
     return start_command(
         channel.cluster, "pay", "--peer-id", channel.node_id.hex(), *terms, "--approval", approval_path
     )

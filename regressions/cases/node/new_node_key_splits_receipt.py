@@ -25,7 +25,7 @@ def replace_node_key(cluster):
     options = ("--manifest", device / "manifest.bin", "--fingerprint", fingerprint)
     cluster.run_command("setup", "join", "--dir", directory, *options)
     cluster.run_command(
-        "approval", "submit", "--dir", device, cluster.approve_act("node-key", exchange / "node.identity")
+        "approval", "submit", "--dir", device, cluster.approve_admin_operation("node-key", exchange / "node.identity")
     )
     cluster.settings_version += 1
     config_text = (directory / "config.toml").read_text()

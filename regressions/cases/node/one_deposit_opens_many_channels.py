@@ -27,7 +27,7 @@ def check_batch(cluster, is_control):
 
     refusal = cluster.run_logged(COMMAND)
     required = require_true(re.search(r"daily_fee_limit.* got (\d+)", refusal.stderr), "the limit admits the batch")
-    cluster.submit_act(f"limits daily_fee_limit_sat={required[1]}")
+    cluster.submit_admin_operation(f"limits daily_fee_limit_sat={required[1]}")
     start_s = time.monotonic()
     result = retry_until(lambda: (r := cluster.try_command(COMMAND, timeout_s=BATCH_TIMEOUT_S)).status != 1 and r)
     duration_s = time.monotonic() - start_s

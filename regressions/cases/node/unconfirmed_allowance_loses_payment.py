@@ -40,7 +40,7 @@ def pay_and_disconnect(cluster, channel, expiry_height):
 def check_payments(cluster, is_control):
     ledgers = {name: FaultyLedger(cluster, name) for name in ("witness0", "witness1")}
     cluster.start_node()
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     for _ in range(4):
         cluster.fund_script(cluster.get_account_script("--fee-reserve"), PAYMENT_SAT)

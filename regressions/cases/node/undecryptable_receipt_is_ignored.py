@@ -37,8 +37,10 @@ def check_invoice(cluster, is_control):
         for pid in list_watchtower_pids(cluster):
             kill_and_wait(pid)
 
-    def submit_act(*act):
-        cluster.run_command("approval", "submit", "--dir", cluster.directory / "device0", cluster.approve_act(*act))
+    def submit_admin_operation(*act):
+        cluster.run_command(
+            "approval", "submit", "--dir", cluster.directory / "device0", cluster.approve_admin_operation(*act)
+        )
 
     amounts_msat = [490_000_000, 10_000_000]
     large, small, proxies = interrupt_release(cluster, amounts_msat, LARGE_EXPIRY_BLOCKS, 7, 1, kill_watchtowers)
@@ -53,10 +55,10 @@ def check_invoice(cluster, is_control):
     )
     directory = cluster.directory / "watchtower"
     if "--node-key" in sys.argv:
-        submit_act("node-key", create_coordinator(cluster, "node")[1])
+        submit_admin_operation("node-key", create_coordinator(cluster, "node")[1])
     elif not is_control:
         directory, identity_path = create_coordinator(cluster, "watchtower1")
-        submit_act("watchtowers", "--add", identity_path)
+        submit_admin_operation("watchtowers", "--add", identity_path)
     # Every close quorum now includes device0.
     for pid in cluster.voter_pids[5:]:
         kill_and_wait(pid)

@@ -25,7 +25,7 @@ def check_close(cluster, is_control):
     if not is_control:
         route_through_proxy(cluster, handle_call)
     cluster.start_node()
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), 10_000_000)
     cluster.mine_and_wait(1)

@@ -16,7 +16,7 @@ def check_abandonment(cluster, is_control):
     cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
     cluster.kill_participant("node")
     withdrawal = sign_unrecorded_withdrawal(cluster, approval)
     cluster.start_node()

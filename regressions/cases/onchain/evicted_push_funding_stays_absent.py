@@ -19,7 +19,9 @@ def check_restoration(cluster, is_control):
     channel.check_connection()
     acceptance = threading.Thread(target=accept_channel_ignoring_errors, args=(channel,), daemon=True)
     slot = cluster.run_command("channel", "reserve", "--dir", cluster.node_directory)
-    approval = cluster.approve_act("--expires-in-s", APPROVAL_LIFETIME_S, "push", "--slot", slot, "--amount-msat", 1000)
+    approval = cluster.approve_admin_operation(
+        "--expires-in-s", APPROVAL_LIFETIME_S, "push", "--slot", slot, "--amount-msat", 1000
+    )
     expires_at_s = time.time() + APPROVAL_LIFETIME_S
     acceptance.start()
     options = ("--peer-id", channel.node_id.hex(), "--amount-sat", 1_000_000, "--push-approval", approval)

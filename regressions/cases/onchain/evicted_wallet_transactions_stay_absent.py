@@ -11,7 +11,7 @@ def check_restoration(cluster, is_control):
     cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 1_000_000)
     cluster.mine_and_wait(1)
-    approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
     txids = [

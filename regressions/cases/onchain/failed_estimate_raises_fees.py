@@ -25,7 +25,7 @@ def check_fees(cluster, is_control):
         cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
     suspend_confirmations(cluster)
-    path = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
+    path = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
     command = ("wallet", "withdraw", "--approval", path, "--dir", cluster.node_directory)
     cluster.run_command(*command)
     start_funding(cluster, 1_000_000)

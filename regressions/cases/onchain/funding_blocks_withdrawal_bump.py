@@ -13,7 +13,9 @@ def check_withdrawal(cluster, is_control):
     cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
-    approval_path = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
+    approval_path = cluster.approve_admin_operation(
+        "withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000
+    )
     command = ("wallet", "withdraw", "--approval", approval_path)
     cluster.kill_participant("node")
     transaction = sign_unrecorded_withdrawal(cluster, approval_path)

@@ -12,7 +12,7 @@ def check_withdrawal(cluster, is_control):
     cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 1_000_000)
     cluster.mine_and_wait(1)
-    approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
     txid = cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     if not is_control:
         cluster.call_ledger("simevict", txid)

@@ -15,7 +15,9 @@ def check_funding(cluster, is_control):
     cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
-    approval_path = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
+    approval_path = cluster.approve_admin_operation(
+        "withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000
+    )
     txid = start_funding(cluster, 1_000_000).peer.funding_txid[::-1].hex()
     cluster.kill_participant("node")
     cluster.call_ledger("simevict", txid)

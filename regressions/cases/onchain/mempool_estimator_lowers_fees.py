@@ -29,7 +29,7 @@ def check_feerate(cluster, is_control):
     cluster.fund_script(cluster.get_account_script(), 1_000_000)
     cluster.mine_and_wait(1)
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 100})
-    approval = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
     feerates = []
     for sat_per_vb in (50, 60):
         cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": sat_per_vb})

@@ -13,7 +13,7 @@ AMOUNT_SAT = 700_000
 
 
 def run_withdrawal(cluster, address, *options):
-    approval = cluster.approve_act("withdrawal", "--address", address, *options)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", address, *options)
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
 
 

@@ -16,7 +16,7 @@ FORWARDS_PER_CHANNEL = 8
 def check_forwards(cluster, is_control):
     cluster.amend_limits(f"fee_reserve_sat={RESERVE_SAT}")
     cluster.start_node()
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), RESERVE_SAT)
     cluster.mine_and_wait(1)

@@ -13,7 +13,7 @@ MAX_BLOCK_COUNT = 60
 
 def check_close(cluster, is_control):
     cluster.start_node()
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     (channel,) = open_channels(cluster, [900_000_000])
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), RESERVE_SAT)

@@ -13,7 +13,7 @@ EXTERNAL_ADDRESS = "bcrt1pgxsektq3j6k68kay3wd3p9yennlwqd04dht7t2wvtx3pgmx9rgssjt
 
 
 def run_withdrawal(cluster, expected_status, *options):
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, *options)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, *options)
     command = [cluster.binary, "wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == expected_status, result.stderr

@@ -29,7 +29,7 @@ def pay_forward(incoming, outgoing, htlc_id, amount_msat, outgoing_expiry):
 
 def check_forward(cluster, is_control):
     cluster.start_node()
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     cluster.fund_script(cluster.get_account_script("--fee-reserve"), 20_000_000)
     cluster.mine_and_wait(1)

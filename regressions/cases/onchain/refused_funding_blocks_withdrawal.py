@@ -13,7 +13,7 @@ def check_withdrawal(cluster, is_control):
     cluster.start_node()
     cluster.fund_script(cluster.get_account_script(), 3_000_000)
     cluster.mine_and_wait(1)
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--amount-sat", 100_000)
     channel = start_funding(cluster, 1_000_000)
     cluster.amend_limits("anchor_reserve_sat=2500000")
     cluster.call_ledger("simevict", channel.peer.funding_txid[::-1].hex())

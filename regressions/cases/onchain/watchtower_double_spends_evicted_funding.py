@@ -22,7 +22,7 @@ def check_funding(cluster, is_control):
     send_fulfillment(outgoing, 0)
     outgoing.commit_updates()
     process_until_idle(outgoing)
-    approval_path = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval_path = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval_path)
     for amount_sat in (1_100_000, 3_000_000):
         cluster.fund_script(cluster.get_account_script(), amount_sat)

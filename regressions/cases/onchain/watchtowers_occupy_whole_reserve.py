@@ -27,7 +27,7 @@ def handle_call(call, forward_call):
 
 def replace_reserve(cluster):
     """Withdraws the initial reserve, deposits two outputs, and returns their outpoints."""
-    approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+    approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)
     outpoints = [cluster.fund_script(cluster.get_account_script("--fee-reserve"), 5_000_000) for _ in range(2)]
     cluster.mine_and_wait(1)

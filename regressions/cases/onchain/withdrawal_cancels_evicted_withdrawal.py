@@ -11,7 +11,7 @@ from onchain_harness import mine_until_confirmed, run_check
 
 def withdraw_amount(cluster, amount_sat, address=DESTINATION):
     """Returns the exit status and the output of `wallet withdraw`."""
-    approval = cluster.approve_act("withdrawal", "--address", address, "--amount-sat", amount_sat)
+    approval = cluster.approve_admin_operation("withdrawal", "--address", address, "--amount-sat", amount_sat)
     return run_node_command(cluster, "wallet", "withdraw", "--approval", approval)
 
 

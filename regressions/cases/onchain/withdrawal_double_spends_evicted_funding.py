@@ -34,7 +34,7 @@ def check_funding(cluster, is_control):
     # A refusal of the proposal or of the withdrawal is correct.
     withdrawal_txid = None
     with suppress(CheckError):
-        approval = cluster.approve_act("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
+        approval = cluster.approve_admin_operation("withdrawal", "--address", EXTERNAL_ADDRESS, "--all")
         arguments = ("--dir", cluster.node_directory, "--approval", approval)
         withdrawal_txid = cluster.run_command("wallet", "withdraw", *arguments).split()
     cluster.start_node()

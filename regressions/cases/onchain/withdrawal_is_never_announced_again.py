@@ -24,7 +24,7 @@ def check_relay(cluster, is_control):
         cluster.mine_blocks(3)
         cluster.wait_for_voters()
         expected_sat = cluster.call_ledger("simgetbalance", decode_address(DESTINATION)) + AMOUNT_SAT
-        path = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", AMOUNT_SAT)
+        path = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", AMOUNT_SAT)
 
         def run_withdrawal():
             cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", path)

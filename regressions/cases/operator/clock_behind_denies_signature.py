@@ -30,7 +30,7 @@ def check_withdrawal(cluster, is_control):
     cluster.start_all()
     time.sleep(3)
     command = "wallet withdraw --dir node --approval "
-    command += str(cluster.approve_act(f"withdrawal --address {DESTINATION} --amount-sat 700000"))
+    command += str(cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --amount-sat 700000"))
     txid = cluster.run_command(command).strip()
     transaction = cluster.call_ledger("getrawtransaction", txid)
     error = {"code": -26, "message": "mempool min fee not met"}

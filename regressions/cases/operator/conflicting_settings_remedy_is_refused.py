@@ -14,7 +14,7 @@ def check_remedy(cluster, is_control):
     cluster.start_funded()
     clients = ["node"] + cluster.watchtowers
     cluster.stop_processes(clients)
-    path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
+    path = cluster.approve_admin_operation(f"--expires-in-s {LIFETIME_S} suspend")
     expired_at_s = time.time() + LIFETIME_S
     cluster.stop_processes(VOTERS[2:])
     assert is_control or cluster.run_logged(f"approval submit --dir operator {path}").status == 3

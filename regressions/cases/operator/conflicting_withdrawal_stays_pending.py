@@ -12,17 +12,19 @@ def check_withdrawal(cluster, is_control):
         return cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
 
     cluster.start_funded(wallet_outputs=(100_000,) * 257)
-    path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
+    path = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --all")
     _, wallet_txid, reserve_txid = run_withdrawal(path).stdout.split()
     # A node that runs would restore the evicted parts.
     cluster.stop_processes(["node"])
     for txid in [reserve_txid] if is_control else [reserve_txid, wallet_txid]:
         cluster.call_ledger("simevict", txid)
-    other_path = cluster.approve_act(f"withdrawal --address {cluster.reserve_address} --fee-reserve --amount-sat 50000")
+    other_path = cluster.approve_admin_operation(
+        f"withdrawal --address {cluster.reserve_address} --fee-reserve --amount-sat 50000"
+    )
     assert run_withdrawal(other_path).status == 0
     assert run_withdrawal(path).status == 3
     cluster.generate_blocks(200)
-    statuses = [run_withdrawal(path).status, run_withdrawal(cluster.approve_act(f"renewal {path}")).status]
+    statuses = [run_withdrawal(path).status, run_withdrawal(cluster.approve_admin_operation(f"renewal {path}")).status]
     return (
         3 not in statuses,
         "a final exit status 200 blocks after the conflict",

@@ -25,7 +25,9 @@ def check_rejoin(cluster, is_control):
     cluster.initialize_participant("node-new", "node", "--exchange public-new")
     cluster.run_command(f"setup join --dir node-new --manifest public/manifest.bin --fingerprint {cluster.fingerprint}")
     cluster.assign_node_ports("node-new")
-    cluster.run_command(f"approval submit --dir operator {cluster.approve_act('node-key public-new/node.identity')}")
+    cluster.run_command(
+        f"approval submit --dir operator {cluster.approve_admin_operation('node-key public-new/node.identity')}"
+    )
     cluster.stop_process("node")
     cluster.start_participant("node-new")
     if not is_control:

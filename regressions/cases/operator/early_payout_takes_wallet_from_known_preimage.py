@@ -22,7 +22,7 @@ def check_claim(cluster, is_control):
     require_true(retry_until(lambda: 0 not in peers.connected), "the incoming peer is connected")
     peers.resolve_htlc(outgoing, payment_id)
     require_true(retry_until(lambda: ("outgoing", "fulfilled") in peers.changes[payment_id]), "no fulfillment")
-    approval = cluster.approve_act(f"withdrawal --address {DESTINATION} --all --fee-reserve")
+    approval = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --all --fee-reserve")
     cluster.run_command(f"wallet withdraw --dir node --approval {approval}")
     cluster.generate_blocks(6)
     require_true(cluster.get_balance(cluster.reserve_address) == 0, "the reserve is not empty")

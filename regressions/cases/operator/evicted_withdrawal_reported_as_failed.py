@@ -8,7 +8,7 @@ from deployment import DESTINATION, run_check
 
 def check_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(1_000_000,))
-    path = cluster.approve_act(f"withdrawal --address {DESTINATION} --amount-sat 700000")
+    path = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --amount-sat 700000")
     command = f"wallet withdraw --dir node --approval {path}"
     txid = cluster.run_command(command).strip()
     transaction = cluster.call_ledger("getrawtransaction", txid)

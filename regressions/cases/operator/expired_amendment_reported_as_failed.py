@@ -18,7 +18,7 @@ def check_submission(cluster, is_control):
     cluster.start_all()
     for name in STOPPED_VOTERS:
         cluster.stop_process(name)
-    file_name = cluster.approve_act(f"--expires-in-s {600 if is_control else LIFETIME_S} suspend")
+    file_name = cluster.approve_admin_operation(f"--expires-in-s {600 if is_control else LIFETIME_S} suspend")
     submit = f"approval submit --dir operator {file_name}"
     require_true(cluster.run_logged(submit)[0] == 3, "the first submission is not pending")
     time.sleep(LIFETIME_S + 1)

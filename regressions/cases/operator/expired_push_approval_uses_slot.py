@@ -19,10 +19,10 @@ def check_open(cluster, is_control):
     command = f"channel open --dir node --peer-id {peer_id} --amount-sat 500000 --push-approval"
     statuses = []
     if not is_control:
-        path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} {act}")
+        path = cluster.approve_admin_operation(f"--expires-in-s {LIFETIME_S} {act}")
         time.sleep(LIFETIME_S + 1)
         statuses.append(cluster.run_logged(f"{command} {path}").status)
-    statuses.append(cluster.run_logged(f"{command} {cluster.approve_act(act)}").status)
+    statuses.append(cluster.run_logged(f"{command} {cluster.approve_admin_operation(act)}").status)
     cluster.run_logged("channel list --dir node")
     return statuses in ([1, 0], [0]), "exit status 1 if expired, then 0 with a new approval", f"{statuses}"
 

@@ -15,7 +15,7 @@ LIFETIME_S = 20
 def check_repeated_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(1_000_000, 1_000_000))
     act = f"withdrawal --address {DESTINATION} --amount-sat {AMOUNT_SAT}"
-    path = cluster.approve_act(f"--expires-in-s {3600 if is_control else LIFETIME_S} {act}")
+    path = cluster.approve_admin_operation(f"--expires-in-s {3600 if is_control else LIFETIME_S} {act}")
     assert cluster.run_logged(f"wallet withdraw --dir node --approval {path}").status == 0
     # The feerate rises, so the transaction stays in the mempool.
     cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 10})
@@ -24,7 +24,7 @@ def check_repeated_withdrawal(cluster, is_control):
     time.sleep(LIFETIME_S + 1)
     result = cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
     if result.status == 1:
-        cluster.run_logged(f"wallet withdraw --dir node --approval {cluster.approve_act(act)}")
+        cluster.run_logged(f"wallet withdraw --dir node --approval {cluster.approve_admin_operation(act)}")
     cluster.call_ledger("simsetbehavior", {})
     cluster.generate_blocks(3)
     paid_sat = cluster.get_balance(DESTINATION)

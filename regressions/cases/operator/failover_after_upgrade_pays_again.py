@@ -88,7 +88,9 @@ def check_old_payments(cluster, is_control):
 
     start_standby()
     slot = cluster.run_command("channel reserve --dir node2").strip()
-    cluster.run_logged("approval submit --dir operator " + str(cluster.approve_act(f"limits allowance_slot={slot}")))
+    cluster.run_logged(
+        "approval submit --dir operator " + str(cluster.approve_admin_operation(f"limits allowance_slot={slot}"))
+    )
     cluster.stop_process("node2", signal.SIGTERM)
     start_standby()
     results = send_payments(cluster, requests[-REPEAT_COUNT:])

@@ -30,7 +30,7 @@ def check_withdrawal(cluster, is_control):
     cluster.fund_script(cluster.get_account_script(), 1_000_000)
     cluster.mine_and_wait(3)
     time.sleep(2)
-    path = cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
+    path = cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", 700_000)
     ledger.intercept_call = intercept_call
     command = [cluster.binary, "wallet", "withdraw", "--dir", cluster.node_directory, "--approval", path]
     result = subprocess.run(command, capture_output=True, text=True, timeout=90)

@@ -15,11 +15,11 @@ def check_second_approval(cluster, is_control):
     incoming, outgoing = peers.open_channels([(index, 4_000_000, 2_000_000) for index in range(2)])
     invoice = peers.create_invoice(incoming, outgoing)
     act = f"payment --payment-hash {invoice[1]} --amount-msat {AMOUNT_SAT * 1000}"
-    first_path = cluster.approve_act(act)
+    first_path = cluster.approve_admin_operation(act)
     if not is_control:
         command = peers.build_pay_command(outgoing, invoice, AMOUNT_SAT, FAIL)
         assert cluster.run_logged(f"{command} --approval {first_path}").status == 1
-    second_path = cluster.approve_act(f"{act} --fee-limit-msat {FEE_SAT * 1000}")
+    second_path = cluster.approve_admin_operation(f"{act} --fee-limit-msat {FEE_SAT * 1000}")
     command = peers.build_pay_command(outgoing, invoice, AMOUNT_SAT + FEE_SAT)
     result = cluster.run_logged(f"{command} --approval {second_path}")
     return (

@@ -16,7 +16,7 @@ def check_node_settings(cluster, is_control):
     peers = Peers(cluster, 2)
     channels = peers.open_channels([(index, 4_000_000, 2_000_000) for index in range(2)])
 
-    first_path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
+    first_path = cluster.approve_admin_operation(f"--expires-in-s {LIFETIME_S} suspend")
     expired_at_s = time.time() + LIFETIME_S
     cluster.stop_processes(VOTERS[1:])
     if not is_control:
@@ -26,7 +26,7 @@ def check_node_settings(cluster, is_control):
 
     cluster.start_participants(VOTERS[1:])
     assert retry_until(lambda: cluster.get_status()["healthy_voter_count"] == 6, 60, 0.5)
-    second_path = cluster.approve_act("limits daily_spending_limit_sat=5000", devices=(1, 2, 3))
+    second_path = cluster.approve_admin_operation("limits daily_spending_limit_sat=5000", devices=(1, 2, 3))
     cluster.run_command(f"approval submit --dir operator {second_path}")
     cluster.wait_until_healthy(update_margin=1)
     retry_until(lambda: peers.usable.issuperset(channels), 60)

@@ -22,7 +22,7 @@ def check_retry(cluster, is_control):
     act = f"payment --payment-hash {invoice[1]} --amount-msat {AMOUNT_SAT * 1000}"
     command = peers.build_pay_command(first, invoice, AMOUNT_SAT, FAIL if is_control else HOLD)
     attempt = cluster.spawn_process(
-        "pay", f"{command} --approval " + str(cluster.approve_act(f"--expires-in-s {LIFETIME_S} {act}"))
+        "pay", f"{command} --approval " + str(cluster.approve_admin_operation(f"--expires-in-s {LIFETIME_S} {act}"))
     )
     expiry_time = time.time() + LIFETIME_S
     assert retry_until(lambda: peers.changes[invoice[0]])
@@ -33,7 +33,7 @@ def check_retry(cluster, is_control):
     time.sleep(max(2, expiry_time + 2 - time.time()))
     assert cluster.wait_until_healthy() and second in peers.usable
     command = peers.build_pay_command(second, invoice, AMOUNT_SAT)
-    result = cluster.run_logged(f"{command} --approval {cluster.approve_act(act)}")
+    result = cluster.run_logged(f"{command} --approval {cluster.approve_admin_operation(act)}")
     return (
         result.status == 0,
         "exit status 0 for the retry with a new approval",

@@ -16,7 +16,7 @@ def check_withdrawal(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
     fund_address(cluster.wallet_address, 30_000, 1)
     cluster.start_all()
-    approval = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
+    approval = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --all")
     cluster.run_command(f"wallet withdraw --dir node --approval {approval}")
     for name in ["node", "watchtower", *cluster.voters[3:]]:
         cluster.stop_process(name)

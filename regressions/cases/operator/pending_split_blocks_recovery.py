@@ -15,7 +15,7 @@ DEVICE_INDEXES, MAX_BLOCK_COUNT = (0, 1, 2), 500
 def check_recovery(cluster, is_control):
     cluster.set_up(slot_pool_size=4)
     cluster.start_all()
-    approval = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
+    approval = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --all")
     cluster.run_command(f"wallet withdraw --dir node --approval {approval}")
     peers = Peers(cluster, 1)
     (channel,) = peers.open_channels([0])

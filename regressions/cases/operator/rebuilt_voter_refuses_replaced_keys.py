@@ -18,13 +18,13 @@ def check_rebuild(cluster, is_control):
     cluster.assign_node_ports("node-new")
     cluster.run_command("setup restore --dir old-node --backup node.backup")
     cluster.run_command("setup inherit-node-id --dir node-new --from old-node")
-    path = cluster.submit_act(f"--expires-in-s {LIFETIME_S} node-key {node_identity}")
+    path = cluster.submit_admin_operation(f"--expires-in-s {LIFETIME_S} node-key {node_identity}")
     cluster.stop_processes(["node"])
     cluster.start_participants(["node-new"])
     if not is_control:
         # docs/operations.md, "Add a watchtower"
         identity = cluster.add_coordinator("watchtower-new", "watchtower1")
-        path = cluster.submit_act(
+        path = cluster.submit_admin_operation(
             f"--expires-in-s {LIFETIME_S} watchtowers --add {identity} --remove public/watchtower.identity"
         )
         cluster.stop_processes(["watchtower"])

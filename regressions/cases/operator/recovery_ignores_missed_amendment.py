@@ -25,7 +25,7 @@ def check_recovery(cluster, is_control):
     initial_sat = cluster.sum_accounts_sat() + 1_000_000
     if not is_control:
         cluster.stop_process("device0")
-    file_name = cluster.approve_act(
+    file_name = cluster.approve_admin_operation(
         f"--expires-in-s {LIFETIME_S} limits max_bump_feerate_per_kw=12500", devices=(2, 3, 4)
     )
     expiry_time_s = time.monotonic() + LIFETIME_S + 1

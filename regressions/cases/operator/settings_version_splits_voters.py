@@ -18,7 +18,7 @@ def check_settings(cluster, is_control):
     others = VOTERS[1:] + ["node"] + cluster.watchtowers
 
     # During an outage, `suspend` reaches only device0, and then expires.
-    first_path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
+    first_path = cluster.approve_admin_operation(f"--expires-in-s {LIFETIME_S} suspend")
     cluster.stop_processes(others)
     if not is_control:
         assert cluster.run_logged(f"approval submit --dir operator {first_path}").status == 3
@@ -28,7 +28,7 @@ def check_settings(cluster, is_control):
     # The next amendment is approved while device0 is down.
     cluster.start_participants(others)
     assert cluster.wait_until_healthy(update_margin=1)
-    second_path = cluster.approve_act("limits daily_spending_limit_sat=5000", devices=())
+    second_path = cluster.approve_admin_operation("limits daily_spending_limit_sat=5000", devices=())
     approvals = [
         cluster.try_command(f"approval approve --dir device{index} {second_path} --yes") for index in (1, 2, 3)
     ]

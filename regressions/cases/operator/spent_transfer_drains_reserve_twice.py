@@ -19,17 +19,17 @@ def check_withdrawal(cluster, is_control):
 
     cluster.start_funded(wallet_outputs=(1_000_000,), reserve_outputs=(RESERVE_SAT,))
     act = f"withdrawal --address {DESTINATION} --fee-reserve --amount-sat {AMOUNT_SAT}"
-    path = cluster.approve_act(act)
+    path = cluster.approve_admin_operation(act)
     run_withdrawal(path)
     if is_control:
         run_withdrawal(path)
-    other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 20000")
+    other_path = cluster.approve_admin_operation(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 20000")
     assert run_withdrawal(other_path).status == 0
     result = run_withdrawal(path)
     if result.status == 1:
         if f"{AMOUNT_SAT} sat of the rest have moved" in result.stderr and "WITHOUT --fee-reserve" in result.stderr:
             act = act.replace(" --fee-reserve", "")
-        path = cluster.approve_act(act)
+        path = cluster.approve_admin_operation(act)
         assert run_withdrawal(path).status == 0 or run_withdrawal(path).status == 0
     paid_sat = cluster.get_balance(DESTINATION)
     reserve_sat, min_reserve_sat = cluster.get_balance(cluster.reserve_address), RESERVE_SAT - AMOUNT_SAT - MAX_FEE_SAT

@@ -26,7 +26,7 @@ def check_withdrawal(cluster, is_control):
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def approve_withdrawal():
-        return cluster.approve_act("withdrawal", "--address", DESTINATION, "--amount-sat", AMOUNT_SAT)
+        return cluster.approve_admin_operation("withdrawal", "--address", DESTINATION, "--amount-sat", AMOUNT_SAT)
 
     def delay_estimate(call, forward_call):
         # The node polls the estimates for other targets.

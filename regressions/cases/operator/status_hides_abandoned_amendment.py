@@ -18,7 +18,7 @@ def check_status(cluster, is_control):
     clients = ["node"] + cluster.watchtowers
 
     cluster.stop_processes(clients)
-    path = cluster.approve_act(f"--expires-in-s {LIFETIME_S} suspend")
+    path = cluster.approve_admin_operation(f"--expires-in-s {LIFETIME_S} suspend")
     expired_at_s = time.time() + LIFETIME_S
     cluster.stop_processes(VOTERS[2:])
     if not is_control:

@@ -21,7 +21,7 @@ def check_payout(cluster, is_control):
     cluster.fund_address(cluster.wallet_address, 30_000_000, 2)
     cluster.start_all()
     Peers(cluster, 1).open_channels([0])
-    approval = cluster.approve_act(f"withdrawal --address {RECIPIENT} --amount-sat {AMOUNT_SAT}")
+    approval = cluster.approve_admin_operation(f"withdrawal --address {RECIPIENT} --amount-sat {AMOUNT_SAT}")
     cluster.try_command(f"wallet withdraw --dir node --approval {approval}")
     (channel,) = json.loads(cluster.run_command("channel list --json --dir node"))
     cluster.try_command(f"channel open --dir node --peer-id {channel['peer_id']} --amount-sat {AMOUNT_SAT}")

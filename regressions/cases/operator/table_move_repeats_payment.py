@@ -24,12 +24,12 @@ def check_repeated_payment(cluster, is_control):
     cluster.run_command("setup inherit-node-id --dir node2 --from node")
     cluster.peer_addresses["node2"] = cluster.peer_addresses["node"]
     cluster.assign_node_ports("node2")
-    cluster.submit_act(f"node-key {identity_path}")
+    cluster.submit_admin_operation(f"node-key {identity_path}")
     cluster.start_participants(["node2"])
     assert cluster.wait_until_healthy()
     if not is_control:
         slot = re.findall(r"\d+", cluster.run_command("channel reserve --dir node2"))[-1]
-        cluster.submit_act(f"limits allowance_slot={slot}")
+        cluster.submit_admin_operation(f"limits allowance_slot={slot}")
     cluster.stop_processes(["node2"])
     assert retry_until(lambda: outgoing not in peers.usable)
     cluster.start_participants(["node2"])

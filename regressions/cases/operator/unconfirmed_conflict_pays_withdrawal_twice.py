@@ -17,19 +17,19 @@ def check_withdrawal(cluster, is_control):
 
     cluster.start_funded(wallet_outputs=(1_100_000, 1_000_000))
     act = f"withdrawal --address {DESTINATION} --amount-sat {AMOUNT_SAT}"
-    path = cluster.approve_act(act)
+    path = cluster.approve_admin_operation(act)
     cluster.stop_processes(["node"])
     transaction = sign_unrecorded_withdrawal(cluster, path)
     cluster.start_participants(["node"])
     assert cluster.wait_until_healthy()
-    other_path = cluster.approve_act(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 500000")
+    other_path = cluster.approve_admin_operation(f"withdrawal --address {OTHER_DESTINATION} --amount-sat 500000")
     assert run_withdrawal(other_path).status == 0
     if is_control:
         cluster.generate_blocks(3)
 
     result = run_withdrawal(path)
     if result.status == 1:
-        assert run_withdrawal(cluster.approve_act(act)).status == 0
+        assert run_withdrawal(cluster.approve_admin_operation(act)).status == 0
     if not is_control:
         cluster.call_ledger("simminetransactions", [transaction])
     cluster.generate_blocks(3)

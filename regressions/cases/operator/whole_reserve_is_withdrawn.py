@@ -40,7 +40,7 @@ def check_withdrawal(cluster, is_control):
     assert peers.run_forward(incoming, outgoing, 30_000) == "fulfilled"
     payment_id = peers.hold_forward(incoming, outgoing, 1_000_000, cluster.get_height() + 100)
 
-    cluster.submit_act("limits fee_reserve_sat=0")
+    cluster.submit_admin_operation("limits fee_reserve_sat=0")
     if not mine_until(cluster, lambda reserve: reserve["balance_sat"] - reserve["pool_sat"] == 2 * 512_000):
         return False, "only the held forward's budgets remain", cluster.get_status()["fee_reserve"]
     peers.resolve_htlc(outgoing, payment_id)
@@ -48,7 +48,7 @@ def check_withdrawal(cluster, is_control):
     if not mine_until(cluster, lambda reserve: reserve["balance_sat"] == reserve["pool_sat"]):
         return False, "all fee outputs return to the pool", cluster.get_status()["fee_reserve"]
 
-    path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all --fee-reserve")
+    path = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --all --fee-reserve")
     cluster.run_logged(f"wallet withdraw --dir node --approval {path}")
     assert mine_until(cluster, lambda reserve: reserve["balance_sat"] == 0)
     cluster.generate_blocks(3)

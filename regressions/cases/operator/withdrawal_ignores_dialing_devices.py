@@ -14,7 +14,7 @@ def check_withdrawal(cluster, is_control):
     cluster.set_up(slot_pool_size=4, dialing_voters=["device0", "device1", "device2"][: 2 if is_control else 3])
     cluster.start_all()
     require_true(retry_until(lambda: cluster.get_status()["update_margin"] == 2), "a voter is not healthy")
-    file_name = cluster.approve_act(f"withdrawal --address {DESTINATION} --amount-sat 100000")
+    file_name = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --amount-sat 100000")
     cluster.stop_process("node", signal.SIGTERM)
     results = [cluster.run_logged(f"wallet withdraw --dir node --approval {file_name}") for _ in range(2)]
     cluster.generate_blocks(1)

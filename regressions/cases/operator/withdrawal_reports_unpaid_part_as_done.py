@@ -13,7 +13,7 @@ WALLET_SAT, RESERVE_SAT, MAX_FEE_SAT = 30_000_000, 1_000_000, 10_000
 def check_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(WALLET_SAT,), reserve_outputs=(RESERVE_SAT,))
     Peers(cluster, 1).open_channels([(0, 1_000_000, 0)])
-    path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
+    path = cluster.approve_admin_operation(f"withdrawal --address {DESTINATION} --all")
     if not is_control:
         peer_id = cluster.list_channels()[0]["peer_id"]
         cluster.run_command(f"channel open --dir node --peer-id {peer_id} --amount-sat 500000")

@@ -14,7 +14,7 @@ def check_settlement(is_control):
     cluster.start_all()
     peers = Peers(cluster, 2, options="--round-trip-ms 1000")
     incoming, outgoing = peers.open_channels([(peer, 2_000_000, 1_000_000) for peer in range(2)])
-    path = cluster.approve_act("suspend")
+    path = cluster.approve_admin_operation("suspend")
     payment_id = peers.send_forward_msat(incoming, outgoing, 50_000_000)
     require_true(
         retry_until(

@@ -15,7 +15,7 @@ def add_watchtower(cluster):
     cluster.run_command(
         f"setup join --dir watchtower1 --manifest public/manifest.bin --fingerprint {cluster.fingerprint}"
     )
-    proposal = cluster.approve_act("watchtowers --add added/watchtower1.identity")
+    proposal = cluster.approve_admin_operation("watchtowers --add added/watchtower1.identity")
     cluster.run_command(f"approval submit --dir operator {proposal}")
     cluster.start_participant("watchtower1")
 

@@ -12,7 +12,9 @@ def replace_node(cluster):
     cluster.run_command(f"setup join --dir node2 --manifest device0/manifest.bin --fingerprint {cluster.fingerprint}")
     cluster.run_command("setup inherit-node-id --dir node2 --from node")
     cluster.assign_node_ports("node2")
-    cluster.run_command(f"approval submit --dir operator {cluster.approve_act('node-key public2/node.identity')}")
+    cluster.run_command(
+        f"approval submit --dir operator {cluster.approve_admin_operation('node-key public2/node.identity')}"
+    )
     for name in ("node", "device4"):
         cluster.stop_process(name)
     path = cluster.directory / "device4/config.toml"

@@ -14,10 +14,10 @@ ACT = f"withdrawal --address {DESTINATION} --amount-sat 15000000"
 def check_old_key(cluster, is_control):
     cluster.set_up()
     cluster.start_all()
-    file_name = None if is_control else cluster.approve_act(ACT, devices=(0, 1))
+    file_name = None if is_control else cluster.approve_admin_operation(ACT, devices=(0, 1))
     rotation = Rotation(cluster, replaced=["device4"]).run_all_steps()
     cluster.wait_until_ready()
-    file_name = file_name or cluster.approve_act(ACT, devices=(0, 1))
+    file_name = file_name or cluster.approve_admin_operation(ACT, devices=(0, 1))
     withdraw = f"wallet withdraw --dir node --approval {file_name}"
     print_log("with two approvals:", cluster.try_command(withdraw))
     print_log(

@@ -54,7 +54,9 @@ def replace_device(cluster, name, has_parent_manifest=True):
 
 def move_table(cluster):
     slot = re.findall(r"\d+", cluster.run_command("channel reserve --dir node"))[-1]
-    cluster.run_command(f"approval submit --dir operator {cluster.approve_act(f'limits allowance_slot={slot}')}")
+    cluster.run_command(
+        f"approval submit --dir operator {cluster.approve_admin_operation(f'limits allowance_slot={slot}')}"
+    )
     cluster.stop_process("node", signal.SIGTERM)
     cluster.start_participant("node")
     require_true(cluster.wait_until_ready(), "the node did not restart")

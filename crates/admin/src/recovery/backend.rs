@@ -74,13 +74,13 @@ impl Backend for RecoveryBackend {
     /// Frozen devices vote on no step and sign no end of a budget, and one of them is in any update quorum.
     async fn record_close(&self, slot: Slot) -> Result<ClosedRecords, OnChainError> {
         let record = (self.client.read_record_from(slot, self.get_device_count())).await?;
-        let mut source_states = self.client.list_states();
-        source_states.retain(|state| {
+        let mut incoming_states = self.client.list_states();
+        incoming_states.retain(|state| {
             (state.budgets.iter()).any(|budget| budget.get_paid_slot(state.slot) == Some(slot))
         });
         Ok(ClosedRecords {
             record,
-            source_states,
+            incoming_states,
         })
     }
 

@@ -94,7 +94,7 @@ impl Recovery {
 
     /// Returns the ledger's height, unless the view is stale.
     pub fn get_height(&self) -> Option<u32> {
-        self.follower.get_height()
+        self.chain_tracker.get_height()
     }
 
     /// Returns the plan that pays `destination`, and gives the devices the states that it names.
@@ -197,9 +197,9 @@ impl Recovery {
         let outpoint = &channel.parameters().funding_outpoint;
         // In this order, so that a block or a search that ends between two reads hides nothing.
         match (
-            self.follower.get_search_stage(outpoint),
-            self.follower.get_unspent_output(outpoint).into_found(),
-            self.follower.get_spend(outpoint).into_found(),
+            self.chain_tracker.get_search_stage(outpoint),
+            self.chain_tracker.get_unspent_output(outpoint).into_found(),
+            self.chain_tracker.get_spend(outpoint).into_found(),
         ) {
             _ if self.misfunded_slots.contains(&slot) => FundingStatus::Unconfirmed,
             (_, Some(unspent), _)
@@ -221,14 +221,21 @@ impl Recovery {
         for (state, channel) in Vec::from_iter(self.iter_channels()) {
             let outpoint = channel.parameters().funding_outpoint;
             let expected = channel.setup.context.build_funding_output();
-            if (self.follower.get_unspent_output(&outpoint).into_found())
-                .is_some_and(|unspent| unspent.output != expected)
+            if (self
+                .chain_tracker
+                .get_unspent_output(&outpoint)
+                .into_found())
+            .is_some_and(|unspent| unspent.output != expected)
             {
                 slots.insert(state.slot);
             } else if is_reachable
                 && self.get_funding_status(state.slot, channel) == FundingStatus::Spent
             {
-                let result = self.follower.get_rpc().get_transaction(outpoint.txid).await;
+                let result = self
+                    .chain_tracker
+                    .get_rpc()
+                    .get_transaction(outpoint.txid)
+                    .await;
                 is_reachable = !matches!(result, Err(RpcError::Unreachable(_)));
                 if result.is_ok_and(|funding| {
                     funding.output.get(outpoint.vout as usize) != Some(&expected)
@@ -245,7 +252,7 @@ impl Recovery {
         };
         // A peer can also name the funding outpoint of another channel.
         for outpoint in list_outpoints(true).difference(&list_outpoints(false)) {
-            self.follower.unwatch_outpoint(outpoint);
+            self.chain_tracker.unwatch_outpoint(outpoint);
         }
         slots
     }
@@ -254,13 +261,13 @@ impl Recovery {
     /// plan, and the console of a device that has voted to revoke it would refuse one.
     async fn is_settled(&self, channel: &Channel, local: &LocalCommitment) -> bool {
         let spend = self
-            .follower
+            .chain_tracker
             .get_spend(&channel.parameters().funding_outpoint)
             .into_found();
         let final_depth = self.limits.get_limits().confirmation_depth;
         spend.is_some_and(|spend| spend.depth >= final_depth)
             && matches!(
-                has_unspent_output(self.follower.get_rpc(), channel, local).await,
+                has_unspent_output(self.chain_tracker.get_rpc(), channel, local).await,
                 Ok(false)
             )
     }
@@ -269,7 +276,7 @@ impl Recovery {
     /// the newest, unless another transaction has closed the channel at depth.
     fn select_commitments(&self, record: &SlotRecord, channel: &Channel) -> Vec<PlannedCommitment> {
         let mut candidates = list_commitments(record);
-        let spend = (self.follower)
+        let spend = (self.chain_tracker)
             .get_spend(&channel.parameters().funding_outpoint)
             .into_found();
         if let Some(spend) = spend {

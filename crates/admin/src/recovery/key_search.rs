@@ -96,7 +96,7 @@ impl<'a> KeySearch<'a> {
         Self {
             recovery,
             client: &recovery.client,
-            rpc: recovery.follower.get_rpc(),
+            rpc: recovery.chain_tracker.get_rpc(),
             devices: recovery.devices,
             recorded_slots: (recovery.iter_channels().map(|(state, _)| state.slot)).collect(),
             slot_count: *slot_counts.start(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lnquorum_client::Client;
-use lnquorum_ledger::{Follower, LedgerView};
+use lnquorum_ledger::{ChainTracker, LedgerView};
 use lnquorum_protocol::chain_sync::{Consensus, LedgerRequest, LedgerResponse};
 use lnquorum_protocol::{Request, Response, VoterIndex};
 use tokio::time::{sleep, timeout};
@@ -15,9 +15,9 @@ use super::{CONNECT_POLL_INTERVAL, Recovery, read_status};
 /// A device keeps its progress, so the next command continues a longer catch-up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub(super) fn start_supply(client: Client, follower: Follower) -> AbortOnDropHandle<()> {
+pub(super) fn start_supply(client: Client, chain_tracker: ChainTracker) -> AbortOnDropHandle<()> {
     AbortOnDropHandle::new(tokio::spawn(async move {
-        match client.supply_ledger_views(&follower).await {}
+        match client.supply_ledger_views(&chain_tracker).await {}
     }))
 }
 
@@ -41,12 +41,12 @@ impl Recovery {
     }
 
     async fn wait_for_closes(&self, device: VoterIndex) {
-        let height = self.follower.get_height();
+        let height = self.chain_tracker.get_height();
         let channels =
             (self.iter_certified()).filter_map(|certified| certified.state.channel.as_ref());
         let mut outpoints =
             Vec::from_iter(channels.map(|channel| channel.parameters().funding_outpoint));
-        outpoints.retain(|outpoint| self.follower.get_spend(outpoint).is_found());
+        outpoints.retain(|outpoint| self.chain_tracker.get_spend(outpoint).is_found());
         if outpoints.is_empty() {
             return;
         }

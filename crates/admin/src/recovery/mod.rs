@@ -26,7 +26,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_client::{Client, ClientError, SlotRecord};
 use lnquorum_crypto::{DeviceSet, PublicIdentity};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     CertifiedState, Cluster, ReportRequest, Request, Response, Slot, SlotState, VoterIndex,
@@ -52,7 +52,7 @@ const CONCURRENT_ADOPTION_COUNT: usize = 64;
 /// The coordinator of a recovery, connected to the K frozen devices.
 pub struct Recovery {
     client: Client,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     /// Delivers blocks to light devices.
     _supply_task: AbortOnDropHandle<()>,
     devices: DeviceSet,
@@ -85,18 +85,19 @@ impl Recovery {
         let rpc = RpcClient::new(&directory.config.ledger)?;
         // A wrong address is an error now, and not retried.
         rpc.get_tip().await?;
-        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-        let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
+        let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let chain_tracker =
+            ChainTracker::start(rpc, config.with_data_directory(&directory.data_directory));
         Ok(Self {
             data_directory: Some(directory.data_directory),
-            ..Self::connect(client, follower, directory.identity.public_identity()).await?
+            ..Self::connect(client, chain_tracker, directory.identity.public_identity()).await?
         })
     }
 
-    /// Like [`Self::open`], for a `client` with `key`, and a `follower` that tracks all accounts.
+    /// Like [`Self::open`], for a `client` with `key`, and a `chain_tracker` that tracks all accounts.
     pub async fn connect(
         client: Client,
-        follower: Follower,
+        chain_tracker: ChainTracker,
         key: PublicIdentity,
     ) -> Result<Self, AdminError> {
         let [devices, lost_devices, starting_devices] = wait_until_frozen(&client, key).await?;
@@ -104,9 +105,9 @@ impl Recovery {
             join_all(devices.iter().map(|device| has_node_epoch(&client, device))).await;
         let mut recovery = Self {
             limits: DeviceLimits::from_devices(client.clone(), devices).await?,
-            _supply_task: light_devices::start_supply(client.clone(), follower.clone()),
+            _supply_task: light_devices::start_supply(client.clone(), chain_tracker.clone()),
             client,
-            follower,
+            chain_tracker,
             devices,
             lost_devices,
             starting_devices,
@@ -208,13 +209,13 @@ impl Recovery {
         }
         for certified in self.iter_certified() {
             if let Some(channel) = &certified.state.channel {
-                self.follower
+                self.chain_tracker
                     .watch_outpoint(channel.parameters().funding_outpoint);
             }
         }
         // Older blocks have no deadlines, and are searched while the recovery goes on.
         (self
-            .follower
+            .chain_tracker
             .wait_for_progress(|progress| !progress.is_searching_recent_blocks))
         .await?;
         self.misfunded_slots = self.unwatch_misfunded_channels().await;
@@ -225,7 +226,7 @@ impl Recovery {
 
     /// Keeps the progress of the searches for the next command.
     async fn store_ledger_index(&self) {
-        if let Err(error) = self.follower.store_index().await {
+        if let Err(error) = self.chain_tracker.store_index().await {
             tracing::warn!(%error, "cannot store the ledger index");
         }
     }

@@ -59,7 +59,7 @@ impl Recovery {
         let outpoints = Vec::from_iter(
             (openings.iter()).map(|(_, channel)| channel.parameters().funding_outpoint),
         );
-        let rpc = self.follower.get_rpc();
+        let rpc = self.chain_tracker.get_rpc();
         // In this order, so that a funding that confirms between the two reads does not look spent.
         let txids = Vec::from_iter(outpoints.iter().map(|outpoint| outpoint.txid));
         let heights = (rpc.get_confirmation_heights(&txids).await).unwrap_or_default();

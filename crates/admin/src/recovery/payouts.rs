@@ -14,7 +14,7 @@ impl Recovery {
     pub(super) fn list_account_outpoints(&self) -> BTreeSet<OutPoint> {
         (Account::ALL.into_iter())
             .flat_map(|account| {
-                (self.follower).list_wallet_outputs(self.cluster().get_script(account))
+                (self.chain_tracker).list_wallet_outputs(self.cluster().get_script(account))
             })
             .map(|(outpoint, _)| outpoint)
             .collect()
@@ -30,7 +30,7 @@ impl Recovery {
         destination: &Script,
         start_height: u32,
     ) -> Result<Option<u32>, RpcError> {
-        let rpc = self.follower.get_rpc();
+        let rpc = self.chain_tracker.get_rpc();
         let (tip, depth) = (
             rpc.get_tip().await?,
             self.limits.get_limits().confirmation_depth,
@@ -67,7 +67,7 @@ impl Recovery {
         let (mut account_outpoints, mut spends) = (account_outpoints.clone(), BTreeMap::new());
         let mut unsearched = Vec::from_iter(account_outpoints.iter().copied());
         while !unsearched.is_empty() {
-            let rpc = self.follower.get_rpc();
+            let rpc = self.chain_tracker.get_rpc();
             let found = (rpc.find_confirmed_spends(&std::mem::take(&mut unsearched))).await?;
             for ConfirmedSpend { transaction, .. } in found.values() {
                 let txid = transaction.compute_txid();

@@ -10,7 +10,9 @@ use lnquorum_client::SlotRecord;
 use lnquorum_ledger::{LedgerView, RpcError, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Approval, Channel, CommitmentId, RecoveryPlan, Slot, SlotState};
+use lnquorum_protocol::{
+    AdminOperation, Approval, Channel, CommitmentId, RecoveryPlan, Slot, SlotState,
+};
 use tokio::sync::watch;
 
 use super::backend::RecoveryBackend;
@@ -124,7 +126,7 @@ impl Recovery {
         };
         let (onchain, _) = OnChain::start(
             Arc::new(backend),
-            self.follower.clone(),
+            self.chain_tracker.clone(),
             OnChainConfig::for_recovery(),
         );
         // All records come first, because one channel's record has the preimages for another.
@@ -171,7 +173,7 @@ impl Recovery {
             let is_searched =
                 (progress.key_search.as_ref()).is_some_and(KeySearchProgress::is_idle);
             let is_resolved = is_idle && progress.searched_count == 0;
-            let ledger = self.follower.get_progress();
+            let ledger = self.chain_tracker.get_progress();
             // A search that cannot end is an error only once every other channel is done.
             let is_stuck = is_idle && !is_resolved && !options.drains_early;
             let error = ledger
@@ -191,7 +193,7 @@ impl Recovery {
             let awaits_only_peers = is_unchanged
                 && progress.open_count == omitted_count
                 && progress.resolving_count + progress.searched_count == 0;
-            let height = self.follower.get_height();
+            let height = self.chain_tracker.get_height();
             let depth = self.limits.get_limits().confirmation_depth;
             let unclosed_count =
                 (progress.open_count + progress.searched_count).saturating_sub(omitted_count);
@@ -286,7 +288,7 @@ impl Recovery {
         &self,
         approval: &'a Approval,
     ) -> Result<&'a RecoveryPlan, AdminError> {
-        let Act::Recover(plan) = &approval.proposal.act else {
+        let AdminOperation::Recover(plan) = &approval.proposal.admin_operation else {
             return Err(AdminError::Refused(
                 "the proposal is not a recovery plan".into(),
             ));
@@ -307,8 +309,8 @@ impl Recovery {
                 .binary_search_by_key(&id.slot, |record| record.slot);
             let is_funded = |record: &ChannelRecord| {
                 record.state.channel.as_ref().is_some_and(|channel| {
-                    let stage =
-                        (self.follower).get_search_stage(&channel.parameters().funding_outpoint);
+                    let stage = (self.chain_tracker)
+                        .get_search_stage(&channel.parameters().funding_outpoint);
                     let status = self.get_funding_status(id.slot, channel);
                     matches!(status, FundingStatus::Open | FundingStatus::Spent)
                         || stage == Some(SearchStage::Failed)
@@ -347,17 +349,18 @@ impl Recovery {
         };
         for (state, channel) in self.iter_channels() {
             let resolution = onchain.get_resolution(state.slot);
-            let is_known = (self.follower).is_history_known(&channel.parameters().funding_outpoint);
+            let is_known =
+                (self.chain_tracker).is_history_known(&channel.parameters().funding_outpoint);
             let is_resolved = resolution.as_ref().is_some_and(|status| {
                 // With a lost state, no record will ever explain the remaining outputs.
                 let is_unexplained =
                     !self.lost_devices.is_empty() && status.unknown_output_count > 0;
                 status.awaits_only_preimages || (is_unexplained && status.pending_sat == 0)
             });
-            let abandoned_stake_sat = onchain.get_abandoned_stake_sat(state.slot);
-            progress.abandoned_sat += abandoned_stake_sat.unwrap_or(0);
+            let abandoned_value_at_risk_sat = onchain.get_abandoned_value_at_risk_sat(state.slot);
+            progress.abandoned_sat += abandoned_value_at_risk_sat.unwrap_or(0);
             *match self.get_funding_status(state.slot, channel) {
-                FundingStatus::Open if abandoned_stake_sat.is_some() => {
+                FundingStatus::Open if abandoned_value_at_risk_sat.is_some() => {
                     &mut progress.resolved_count
                 }
                 FundingStatus::Unconfirmed => &mut progress.unconfirmed_count,
@@ -385,7 +388,9 @@ impl Recovery {
                 .binary_search_by_key(&state.slot, |id| id.slot))
             .is_err()
                 && self.get_funding_status(state.slot, channel) == FundingStatus::Open
-                && onchain.get_abandoned_stake_sat(state.slot).is_none()
+                && onchain
+                    .get_abandoned_value_at_risk_sat(state.slot)
+                    .is_none()
         };
         self.iter_channels().filter(is_omitted).count()
     }
@@ -409,11 +414,11 @@ impl Recovery {
             .chain(openings)
             .filter(|channel| {
                 let outpoint = &channel.parameters().funding_outpoint;
-                self.follower
+                self.chain_tracker
                     .get_unspent_output(outpoint)
                     .into_found()
                     .is_none()
-                    && !self.follower.is_known_spent(outpoint)
+                    && !self.chain_tracker.is_known_spent(outpoint)
             })
             .map(|channel| channel.setup.context.build_funding_output().script_pubkey)
             .collect();
@@ -435,12 +440,12 @@ impl Recovery {
         }
         *irreplaceable_txids = drain.irreplaceable_txids;
         let spenders = self
-            .follower
+            .chain_tracker
             .get_rpc()
             .get_mempool_spenders(&Vec::from_iter(outpoints.iter().copied()))
             .await?;
         // A block may have taken a spend out of the mempool, and brought change.
-        self.follower.wait_until_current().await;
+        self.chain_tracker.wait_until_current().await;
         Ok(!drain.payout_txids.is_empty()
             || !last_errors.is_empty()
             || (spenders.iter().flatten()).any(|txid| !irreplaceable_txids.contains(txid))

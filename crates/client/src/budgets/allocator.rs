@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use lnquorum_protocol::fee_outputs::Demand;
-use lnquorum_protocol::{Budget, FeeOutput, Rule, Slot, Source, Violation};
+use lnquorum_protocol::{Budget, FeeOutput, IncomingHtlcId, Rule, Slot, Violation};
 
 use super::inventory::Inventory;
 use super::quotas::{PeerId, Quotas, Usage};
@@ -23,7 +23,7 @@ pub(super) struct Allocator {
     /// The slots that have a request.
     slots: BTreeMap<Slot, SlotRequests>,
     /// The shares of the HTLCs that found no free outputs since the last [`Self::take_demand`].
-    refused_shares_sat: BTreeMap<Source, Vec<u64>>,
+    refused_shares_sat: BTreeMap<IncomingHtlcId, Vec<u64>>,
 }
 
 #[derive(Default)]
@@ -65,11 +65,11 @@ impl Allocator {
         }
     }
 
-    /// Selects the outputs of `budget_count` budgets of `share_sat` for `source`, and binds nothing.
+    /// Selects the outputs of `budget_count` budgets of `share_sat` for `incoming_htlc_id`, and binds nothing.
     /// With a `peer_id`, they must be within its quota.
     pub fn select_budgets(
         &mut self,
-        source: Source,
+        incoming_htlc_id: IncomingHtlcId,
         peer_id: Option<&PeerId>,
         share_sat: u64,
         budget_count: usize,
@@ -101,7 +101,7 @@ impl Allocator {
         if check_quota(shares_sat.clone()).is_ok()
             && self.refused_shares_sat.len() < MAX_REFUSED_HTLC_COUNT
         {
-            self.refused_shares_sat.insert(source, shares_sat);
+            self.refused_shares_sat.insert(incoming_htlc_id, shares_sat);
         }
         Err(Rule::FeeReserve.build_violation(
             format_args!("free fee outputs for {budget_count} shares of {share_sat} sat"),
@@ -198,7 +198,7 @@ mod tests {
     use super::*;
 
     const PEER_ID: PeerId = [2; 33];
-    const SOURCE: Source = Source {
+    const INCOMING_HTLC_ID: IncomingHtlcId = IncomingHtlcId {
         slot: 1,
         htlc_id: 0,
     };
@@ -222,7 +222,8 @@ mod tests {
 
     /// Proposes the budgets of one forward, and returns their outputs.
     fn add_forward(allocator: &mut Allocator, share_sat: u64) -> Option<Vec<FeeOutput>> {
-        let budgets = (allocator.select_budgets(SOURCE, Some(&PEER_ID), share_sat, 2)).ok()?;
+        let budgets =
+            (allocator.select_budgets(INCOMING_HTLC_ID, Some(&PEER_ID), share_sat, 2)).ok()?;
         let budget = build_budget(BudgetPurpose::Incoming(HTLC), budgets.concat());
         allocator.modify_requests(1, Some(PEER_ID), |requests| {
             requests.proposed.push((0, budget))

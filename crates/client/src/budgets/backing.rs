@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::{
-    Backing, BudgetId, Channel, LiveHtlc, Missing, Operation, Refusal, Route, Rule, Slot,
-    SlotState, Source, Ticket, Update, needs_budget,
+    Backing, BudgetId, Channel, IncomingHtlcId, LiveHtlc, Missing, OfferId, Operation,
+    PaymentCircuit, Refusal, Rule, Slot, SlotState, Update, needs_budget,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -36,7 +36,7 @@ impl Client {
     /// Checks that the fee reserve can back a forward of the incoming `htlc` of the
     /// channel with `state`, into the channel of `outgoing_slot`, within its peer's quota. It does not
     /// wait, and a repeated call changes nothing. It also applies the rules `dust_exposure` and
-    /// `fee_exposure`. A forward needs no call, but one before `RouteHtlc` avoids a needless route.
+    /// `fee_exposure`. A forward needs no call, but one before `RouteHtlc` avoids a needless circuit.
     pub fn request_forward_allowance(
         &self,
         state: &SlotState,
@@ -48,40 +48,44 @@ impl Client {
         if !needs_budget(amount_msat) {
             return self.count_unbudgeted(&latest, htlc, amount_msat);
         }
-        // No budget has this route, because no route has an expiry of 0.
-        let route = Route {
+        // No budget has this circuit, because no circuit has an expiry of 0.
+        let circuit = PaymentCircuit {
             slot: outgoing_slot,
-            ticket: 0,
+            offer_id: 0,
             amount_msat,
             cltv_expiry: 0,
         };
-        let need = self.describe_need(latest.get_channel()?, htlc, Some(route));
+        let need = self.describe_need(latest.get_channel()?, htlc, Some(circuit));
         self.with_index(|index| self.check_need(index, &latest, &need))?
     }
 
     /// Tells whether [`Self::obtain_forward_backing`] would succeed at once.
-    pub fn is_forward_backed(&self, source: Source, ticket: Ticket) -> bool {
-        let state = self.get_state(source.slot);
+    pub fn is_forward_backed(&self, incoming_htlc_id: IncomingHtlcId, offer_id: OfferId) -> bool {
+        let state = self.get_state(incoming_htlc_id.slot);
         state.is_none_or(|state| {
-            self.count_unbudgeted_forward(&state, source.htlc_id, ticket)
+            self.count_unbudgeted_forward(&state, incoming_htlc_id.htlc_id, offer_id)
                 .is_ok()
-                && (self.find_forward_need(&state, source.htlc_id, ticket))
+                && (self.find_forward_need(&state, incoming_htlc_id.htlc_id, offer_id))
                     .is_none_or(|need| need.is_admitted(&state))
         })
     }
 
-    /// Waits, for at most 5 s, until the forward of `source` with `ticket` is backed and can be offered.
-    /// After [`ClientError::Rejected`], cancel the ticket and fail the HTLC. [`Self::submit`] calls it for
+    /// Waits, for at most 5 s, until the forward of `incoming_htlc_id` with `offer_id` is backed and can be offered.
+    /// After [`ClientError::Rejected`], cancel the offer id and fail the HTLC. [`Self::submit`] calls it for
     /// each offer. It returns at once for a forward that a step would refuse for another reason.
-    pub async fn obtain_forward_backing(&self, source: Source, ticket: Ticket) -> Result<()> {
-        let Some(state) = self.get_state(source.slot) else {
+    pub async fn obtain_forward_backing(
+        &self,
+        incoming_htlc_id: IncomingHtlcId,
+        offer_id: OfferId,
+    ) -> Result<()> {
+        let Some(state) = self.get_state(incoming_htlc_id.slot) else {
             return Ok(());
         };
-        self.count_unbudgeted_forward(&state, source.htlc_id, ticket)?;
+        self.count_unbudgeted_forward(&state, incoming_htlc_id.htlc_id, offer_id)?;
         let find_need = move |client: &Self, state: &SlotState| {
-            client.find_forward_need(state, source.htlc_id, ticket)
+            client.find_forward_need(state, incoming_htlc_id.htlc_id, offer_id)
         };
-        self.obtain_budgets(source.slot, find_need).await
+        self.obtain_budgets(incoming_htlc_id.slot, find_need).await
     }
 
     /// Calls [`Self::obtain_forward_backing`] for each forward that `operations` offer.
@@ -92,9 +96,9 @@ impl Client {
             };
             for update in updates {
                 if let &Update::Add { funding, .. } = update
-                    && let (ticket, Backing::Forward(source)) = funding
+                    && let (offer_id, Backing::Forward(incoming_htlc_id)) = funding
                 {
-                    Box::pin(self.obtain_forward_backing(source, ticket)).await?;
+                    Box::pin(self.obtain_forward_backing(incoming_htlc_id, offer_id)).await?;
                 }
             }
         }
@@ -119,13 +123,13 @@ impl Client {
             .map_err(Refusal::from)?;
             return self.count_unbudgeted(&latest, htlc, htlc.amount_msat);
         }
-        let source = Source {
+        let incoming_htlc_id = IncomingHtlcId {
             slot: state.slot,
             htlc_id: htlc.id,
         };
         let need = self.describe_need(latest.get_channel()?, htlc, None);
         self.with_index(|index| {
-            match index.parts.get(&source) {
+            match index.parts.get(&incoming_htlc_id) {
                 Some(PartStatus::Failed(error, failed_at))
                     if !error.is_retryable() && failed_at.elapsed() < PART_RETRY_DELAY =>
                 {
@@ -133,8 +137,8 @@ impl Client {
                 }
                 Some(PartStatus::Failed(..)) | None => {
                     self.check_need(index, &latest, &need)?;
-                    index.parts.insert(source, PartStatus::Pending);
-                    self.spawn(move |client| client.back_part(source));
+                    index.parts.insert(incoming_htlc_id, PartStatus::Pending);
+                    self.spawn(move |client| client.back_part(incoming_htlc_id));
                 }
                 Some(PartStatus::Pending | PartStatus::Backed) => {}
             }
@@ -154,21 +158,22 @@ impl Client {
         !needs_budget(htlc.amount_msat)
             || self.with_index(|index| {
                 matches!(
-                    index.parts.get(&Source { slot, htlc_id }),
+                    index.parts.get(&IncomingHtlcId { slot, htlc_id }),
                     Some(PartStatus::Backed)
                 )
             }) == Ok(true)
     }
 
-    /// Waits, for at most `request_timeout`, until no budget of `sources` is pending.
+    /// Waits, for at most `request_timeout`, until no budget of `incoming_htlc_ids` is pending.
     /// [`Self::accept_payment_part`] reports the result.
-    pub async fn wait_for_allowances(&self, sources: &[Source]) {
+    pub async fn wait_for_allowances(&self, incoming_htlc_ids: &[IncomingHtlcId]) {
         let deadline = self.compute_deadline();
         loop {
             let decided = self.shared.budgets.part_decided.notified();
             let is_pending = self.with_index(|index| {
-                (sources.iter())
-                    .any(|source| matches!(index.parts.get(source), Some(PartStatus::Pending)))
+                (incoming_htlc_ids.iter()).any(|incoming_htlc_id| {
+                    matches!(index.parts.get(incoming_htlc_id), Some(PartStatus::Pending))
+                })
             });
             if is_pending != Ok(true) || timeout_at(deadline, decided).await.is_err() {
                 return;
@@ -177,26 +182,31 @@ impl Client {
     }
 
     /// No voter checks a part's budget, so its state must not get lost once the preimage is released.
-    async fn back_part(self, source: Source) {
+    async fn back_part(self, incoming_htlc_id: IncomingHtlcId) {
         let find_need = move |client: &Self, state: &SlotState| {
             let channel = state.channel.as_ref()?;
-            let live = channel.find_htlc(Side::Remote, source.htlc_id)?;
+            let live = channel.find_htlc(Side::Remote, incoming_htlc_id.htlc_id)?;
             (live.may_need_reserve()).then(|| client.describe_need(channel, &live.htlc, None))
         };
         let result = async {
-            match self.obtain_budgets(source.slot, find_need).await {
+            match self.obtain_budgets(incoming_htlc_id.slot, find_need).await {
                 // Unlike a forward, a part holds up no other update, so it waits for the views.
                 Err(_) if self.lacks_fresh_quorum(0) => Err(Refusal::from(Missing::Ledger).into()),
                 result => result,
             }?;
-            self.store_state_on_quorum(source.slot).await
+            self.store_state_on_quorum(incoming_htlc_id.slot).await
         };
         let status = match result.await {
             Ok(()) => PartStatus::Backed,
             Err(error) => PartStatus::Failed(error, Instant::now()),
         };
-        self.with_index(|index| index.parts.get_mut(&source).map(|known| *known = status))
-            .ok();
+        self.with_index(|index| {
+            index
+                .parts
+                .get_mut(&incoming_htlc_id)
+                .map(|known| *known = status)
+        })
+        .ok();
         self.shared.budgets.part_decided.notify_waiters();
     }
 
@@ -287,41 +297,43 @@ impl Client {
         result
     }
 
-    /// Returns the incoming HTLC `htlc_id` of `state` with its route, if that has the unused `ticket`
+    /// Returns the incoming HTLC `htlc_id` of `state` with its circuit, if that has the unused `offer_id`
     /// and the HTLC is irrevocable.
     fn find_offerable_forward(
         &self,
         state: &SlotState,
         htlc_id: u64,
-        ticket: Ticket,
-    ) -> Option<(Htlc, Route)> {
+        offer_id: OfferId,
+    ) -> Option<(Htlc, PaymentCircuit)> {
         let channel = state.channel.as_ref()?;
         let live = (channel.find_htlc(Side::Remote, htlc_id))
             .filter(|live| channel.is_irrevocable(live) && live.removal.is_none())?;
-        let route = live.get_route().filter(|route| route.ticket == ticket)?;
-        let outgoing = self.get_state(route.slot)?;
-        (outgoing.channel.as_ref()?.tickets.is_unused(ticket)).then_some((live.htlc, route))
+        let circuit = live
+            .get_circuit()
+            .filter(|circuit| circuit.offer_id == offer_id)?;
+        let outgoing = self.get_state(circuit.slot)?;
+        (outgoing.channel.as_ref()?.offer_ids.is_unused(offer_id)).then_some((live.htlc, circuit))
     }
 
     fn find_forward_need(
         &self,
         state: &SlotState,
         htlc_id: u64,
-        ticket: Ticket,
+        offer_id: OfferId,
     ) -> Option<BudgetNeed> {
-        let (htlc, route) = self.find_offerable_forward(state, htlc_id, ticket)?;
+        let (htlc, circuit) = self.find_offerable_forward(state, htlc_id, offer_id)?;
         let channel = state.channel.as_ref()?;
-        needs_budget(route.amount_msat).then(|| self.describe_need(channel, &htlc, Some(route)))
+        needs_budget(circuit.amount_msat).then(|| self.describe_need(channel, &htlc, Some(circuit)))
     }
 
     fn count_unbudgeted_forward(
         &self,
         state: &SlotState,
         htlc_id: u64,
-        ticket: Ticket,
+        offer_id: OfferId,
     ) -> Result<()> {
-        (self.find_offerable_forward(state, htlc_id, ticket)).map_or(Ok(()), |(htlc, route)| {
-            self.count_unbudgeted(state, &htlc, route.amount_msat)
+        (self.find_offerable_forward(state, htlc_id, offer_id)).map_or(Ok(()), |(htlc, circuit)| {
+            self.count_unbudgeted(state, &htlc, circuit.amount_msat)
         })
     }
 
@@ -365,14 +377,17 @@ impl Client {
         if !channel.is_unbudgeted(htlc, amount_msat) || channel.is_incoming_finished(htlc.id) {
             return Ok(());
         }
-        let source = Source {
+        let incoming_htlc_id = IncomingHtlcId {
             slot: state.slot,
             htlc_id: htlc.id,
         };
         let counted = UnbudgetedHtlc::new(channel, htlc, amount_msat);
         let limit_sat = self.get_settings().limits.max_unbudgeted_sat;
-        let result =
-            self.with_index(|index| index.unbudgeted.admit_htlc(source, counted, limit_sat));
+        let result = self.with_index(|index| {
+            index
+                .unbudgeted
+                .admit_htlc(incoming_htlc_id, counted, limit_sat)
+        });
         Ok(result?.map_err(Refusal::from)?)
     }
 }

@@ -9,8 +9,8 @@ use futures::StreamExt;
 use lnquorum_protocol::fee_outputs::FeeOutputPlan;
 use lnquorum_protocol::spend::WalletInput;
 use lnquorum_protocol::{
-    AllowanceUpdate, Budget, BudgetPurpose, FeeOutput, MAX_BUDGET_COUNT,
-    MAX_RETIREMENT_OUTPUT_COUNT, Operation, PAYMENT_SLOT, Slot, SlotState, Source, needs_budget,
+    AllowanceUpdate, Budget, BudgetPurpose, FeeOutput, IncomingHtlcId, MAX_BUDGET_COUNT,
+    MAX_RETIREMENT_OUTPUT_COUNT, Operation, PAYMENT_SLOT, Slot, SlotState, needs_budget,
 };
 use tokio::task::consume_budget;
 use tokio::time::sleep;
@@ -111,22 +111,25 @@ impl Client {
         let needs = iter_incoming(channel).filter_map(|live| {
             let (htlc, htlc_id) = (&live.htlc, live.htlc.id);
             (live.may_need_reserve() && htlc.cltv_expiry >= height).then_some(())?;
-            let Some(route) = live.get_route() else {
+            let Some(circuit) = live.get_circuit() else {
                 // The allowance is the only record that the caller may have released the preimage.
-                let has_allowance = (table.list_htlc_allowances(Source { slot, htlc_id }).next())
-                    .is_some_and(|_| channel.is_irrevocable(live));
+                let has_allowance = (table
+                    .list_htlc_allowances(IncomingHtlcId { slot, htlc_id })
+                    .next())
+                .is_some_and(|_| channel.is_irrevocable(live));
                 return (needs_budget(htlc.amount_msat) && (live.is_fulfilled() || has_allowance))
                     .then(|| self.describe_need(channel, htlc, None));
             };
-            let outgoing = self.get_state(route.slot)?;
+            let outgoing = self.get_state(circuit.slot)?;
             let outgoing = outgoing.channel.as_ref()?;
-            let need = self.describe_need(channel, htlc, Some(route));
-            (needs_budget(route.amount_msat) && !outgoing.tickets.is_unused(route.ticket)).then(
-                || BudgetNeed {
-                    route: outgoing.find_offered_htlc(route.ticket).map(|_| route),
+            let need = self.describe_need(channel, htlc, Some(circuit));
+            (needs_budget(circuit.amount_msat) && !outgoing.offer_ids.is_unused(circuit.offer_id))
+                .then(|| BudgetNeed {
+                    circuit: outgoing
+                        .find_offered_htlc(circuit.offer_id)
+                        .map(|_| circuit),
                     ..need
-                },
-            )
+                })
         });
         needs.filter(|need| !need.is_requested(state)).collect()
     }

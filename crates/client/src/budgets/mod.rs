@@ -35,7 +35,8 @@ use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::fee_outputs::list_fee_outputs;
 use lnquorum_protocol::spend::{Account, WalletInput};
 use lnquorum_protocol::{
-    Budget, BudgetId, Channel, HtlcRouting, LiveHtlc, Slot, SlotState, Source, Step, Ticket,
+    Budget, BudgetId, Channel, HtlcRouting, IncomingHtlcId, LiveHtlc, OfferId, Slot, SlotState,
+    Step,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -80,11 +81,11 @@ struct BudgetIndex {
     ledger_version: Option<LedgerVersion>,
     /// The fee outputs at depth in that view.
     ledger_outputs: Vec<WalletInput>,
-    /// For each outgoing budget that is not obsolete, by its route's slot and ticket, the slot that has it.
-    source_slots: BTreeSet<(Slot, Ticket, Slot)>,
+    /// For each outgoing budget that is not obsolete, by its circuit's slot and offer id, the slot that has it.
+    incoming_slots: BTreeSet<(Slot, OfferId, Slot)>,
     progress: BTreeMap<Slot, SlotProgress>,
-    parts: BTreeMap<Source, PartStatus>,
-    stalls: BTreeMap<Source, Stall>,
+    parts: BTreeMap<IncomingHtlcId, PartStatus>,
+    stalls: BTreeMap<IncomingHtlcId, Stall>,
     /// When an HTLC last timed out waiting for statements, unless a budget has got them since.
     statement_timeout_at: Option<Instant>,
 }
@@ -110,7 +111,7 @@ impl Client {
             return;
         };
         index.observe_state(&state, Instant::now());
-        let mut slots = index.take_ended_sources(&state);
+        let mut slots = index.take_ended_incoming_slots(&state);
         slots.insert(slot);
         for slot in slots {
             self.advance_slot(index, slot);
@@ -195,13 +196,14 @@ impl BudgetIndex {
         self.modify_scores(|quotas| quotas.record_prompt_htlcs(peer_id, ended_count));
         for live in iter_incoming(channel).filter(|live| live.link != HtlcRouting::Unroutable) {
             // The devices may still count the forward of a failed HTLC.
-            let amount_msat = (live.get_route().map(|route| route.amount_msat))
+            let amount_msat = (live.get_circuit().map(|circuit| circuit.amount_msat))
                 .or(live.removal.map(|_| live.htlc.amount_msat))
                 .filter(|&amount_msat| channel.is_unbudgeted(&live.htlc, amount_msat));
             if let Some(amount_msat) = amount_msat {
                 let htlc_id = live.htlc.id;
                 let htlc = UnbudgetedHtlc::new(channel, &live.htlc, amount_msat);
-                self.unbudgeted.insert_htlc(Source { slot, htlc_id }, htlc);
+                self.unbudgeted
+                    .insert_htlc(IncomingHtlcId { slot, htlc_id }, htlc);
             }
         }
     }
@@ -233,21 +235,23 @@ impl BudgetIndex {
         let has_ended = |id| id < channel.next_remote_htlc_id && !open_ids.contains(&id);
         self.unbudgeted.remove_ended(slot, has_ended);
         (self.parts)
-            .extract_if(build_source_range(slot), |part, _| has_ended(part.htlc_id))
+            .extract_if(build_incoming_htlc_id_range(slot), |part, _| {
+                has_ended(part.htlc_id)
+            })
             .for_each(drop);
         self.update_stalls(state, channel, now);
     }
 
     /// Returns the slots with an outgoing budget that `state` makes obsolete.
-    fn take_ended_sources(&mut self, state: &SlotState) -> BTreeSet<Slot> {
+    fn take_ended_incoming_slots(&mut self, state: &SlotState) -> BTreeSet<Slot> {
         let Some(channel) = &state.channel else {
             return BTreeSet::new();
         };
-        let keys = (state.slot, 0, 0)..=(state.slot, Ticket::MAX, Slot::MAX);
-        let ended = self.source_slots.extract_if(keys, |&(_, ticket, _)| {
-            !channel.tickets.is_unused(ticket) && channel.find_offered_htlc(ticket).is_none()
+        let keys = (state.slot, 0, 0)..=(state.slot, OfferId::MAX, Slot::MAX);
+        let ended = self.incoming_slots.extract_if(keys, |&(_, offer_id, _)| {
+            !channel.offer_ids.is_unused(offer_id) && channel.find_offered_htlc(offer_id).is_none()
         });
-        ended.map(|(.., source_slot)| source_slot).collect()
+        ended.map(|(.., incoming_slot)| incoming_slot).collect()
     }
 
     /// Yields the budgets whose outputs are about to be free, each with its slot.
@@ -280,7 +284,7 @@ fn get_peer_id(state: &SlotState) -> Option<quotas::PeerId> {
 }
 
 /// Returns the range of all incoming HTLCs of `slot`.
-fn build_source_range(slot: Slot) -> RangeInclusive<Source> {
-    let build_source = |htlc_id| Source { slot, htlc_id };
-    build_source(0)..=build_source(u64::MAX)
+fn build_incoming_htlc_id_range(slot: Slot) -> RangeInclusive<IncomingHtlcId> {
+    let build_incoming_htlc_id = |htlc_id| IncomingHtlcId { slot, htlc_id };
+    build_incoming_htlc_id(0)..=build_incoming_htlc_id(u64::MAX)
 }

@@ -3,8 +3,8 @@
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::{
     Budget, BudgetId, BudgetPurpose, BudgetRequest, BudgetTarget, Channel, FeeOutput,
-    MAX_BUDGET_COUNT, Missing, Operation, Refusal, Route, Rule, Slot, SlotState, Source,
-    covers_share, needs_budget,
+    IncomingHtlcId, MAX_BUDGET_COUNT, Missing, Operation, PaymentCircuit, Refusal, Rule, Slot,
+    SlotState, covers_share, needs_budget,
 };
 
 use super::{BudgetIndex, get_peer_id};
@@ -16,7 +16,7 @@ use crate::peer_rules::iter_added_htlcs;
 pub(super) struct BudgetNeed {
     pub htlc: Htlc,
     /// The forward that needs an outgoing budget, if there is one.
-    pub route: Option<Route>,
+    pub circuit: Option<PaymentCircuit>,
     pub share_sat: u64,
 }
 
@@ -39,7 +39,7 @@ pub(crate) struct ProposedRequests {
 
 impl BudgetNeed {
     fn iter_purposes(&self) -> impl Iterator<Item = BudgetPurpose> {
-        let outgoing = (self.route).map(|route| BudgetPurpose::Outgoing(self.htlc, route));
+        let outgoing = (self.circuit).map(|circuit| BudgetPurpose::Outgoing(self.htlc, circuit));
         [BudgetPurpose::Incoming(self.htlc)]
             .into_iter()
             .chain(outgoing)
@@ -71,18 +71,18 @@ impl BudgetNeed {
 }
 
 impl Client {
-    /// Returns what the incoming `htlc` of `channel` needs for `route`, or as a received payment.
+    /// Returns what the incoming `htlc` of `channel` needs for `circuit`, or as a received payment.
     pub(super) fn describe_need(
         &self,
         channel: &Channel,
         htlc: &Htlc,
-        route: Option<Route>,
+        circuit: Option<PaymentCircuit>,
     ) -> BudgetNeed {
-        let outgoing = route.and_then(|route| self.get_state(route.slot));
+        let outgoing = circuit.and_then(|circuit| self.get_state(circuit.slot));
         let outgoing = outgoing.as_ref().and_then(|state| state.channel.as_ref());
         BudgetNeed {
             htlc: *htlc,
-            route,
+            circuit,
             share_sat: (self.get_settings().limits)
                 .compute_budget_share_sat(channel, htlc, outgoing),
         }
@@ -117,13 +117,13 @@ impl Client {
         let requests = index.allocator.find_requests(state.slot);
         let count = requests.map_or(0, |requests| requests.iter_budgets().count());
         rule.require_at_most("budget count", count + purposes.len(), MAX_BUDGET_COUNT)?;
-        let source = Source {
+        let incoming_htlc_id = IncomingHtlcId {
             slot: state.slot,
             htlc_id: need.htlc.id,
         };
         let peer_id = get_peer_id(state).filter(|_| quota_check == QuotaCheck::Apply);
         let outputs = (index.allocator).select_budgets(
-            source,
+            incoming_htlc_id,
             peer_id.as_ref(),
             need.share_sat,
             purposes.len(),
@@ -131,9 +131,9 @@ impl Client {
         Ok(purposes.into_iter().zip(outputs).collect())
     }
 
-    /// Adds requests after each `RouteHtlc` in `operations` that needs budgets and gets outputs. A route
+    /// Adds requests after each `RouteHtlc` in `operations` that needs budgets and gets outputs. A circuit
     /// without them is still valid, and [`Self::obtain_forward_backing`] repeats the selection.
-    pub(super) fn add_route_requests(
+    pub(super) fn add_circuit_requests(
         &self,
         parent: &SlotState,
         operations: &mut Vec<Operation>,
@@ -141,15 +141,15 @@ impl Client {
         let (channel, mut proposed) = (parent.channel.as_ref()?, None);
         let mut insertions = Vec::new();
         for (position, operation) in operations.iter().enumerate() {
-            let &Operation::RouteHtlc { htlc_id, route } = operation else {
+            let &Operation::RouteHtlc { htlc_id, circuit } = operation else {
                 continue;
             };
             let htlc = (channel
                 .find_htlc(Side::Remote, htlc_id)
                 .map(|live| live.htlc))
             .or_else(|| iter_added_htlcs(channel, operations).find(|htlc| htlc.id == htlc_id));
-            if let Some(htlc) = htlc.filter(|_| needs_budget(route.amount_msat)) {
-                let need = self.describe_need(channel, &htlc, Some(route));
+            if let Some(htlc) = htlc.filter(|_| needs_budget(circuit.amount_msat)) {
+                let need = self.describe_need(channel, &htlc, Some(circuit));
                 let proposed = proposed.get_or_insert_with(|| ProposedRequests::new(self, parent));
                 let requests = proposed.add_need(parent, &need, QuotaCheck::Apply);
                 insertions.push((position + 1, requests.unwrap_or_default()));

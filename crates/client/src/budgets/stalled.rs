@@ -1,4 +1,4 @@
-//! Bars stalled incoming HTLCs from routes, which makes their budgets obsolete.
+//! Bars stalled incoming HTLCs from circuits, which makes their budgets obsolete.
 //!
 //! A peer that withholds its revocation, or leaves, keeps its HTLC in the channel until the expiry.
 //! The timeouts only decide when the bar is proposed: voters end a budget on the certified bar alone.
@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    Channel, Evidence, HtlcRouting, LiveHtlc, Operation, Slot, SlotState, Source,
+    Channel, Evidence, HtlcRouting, IncomingHtlcId, LiveHtlc, Operation, Slot, SlotState,
 };
 use tokio::time::Instant;
 
-use super::{BudgetIndex, build_source_range};
+use super::{BudgetIndex, build_incoming_htlc_id_range};
 use crate::Client;
 use crate::error::Result;
 use crate::steps::driver::StepDriver;
@@ -41,12 +41,12 @@ impl BudgetIndex {
         let slot = state.slot;
         let previous = self
             .stalls
-            .extract_if(build_source_range(slot), |_, _| true);
+            .extract_if(build_incoming_htlc_id_range(slot), |_, _| true);
         let previous = BTreeMap::from_iter(previous);
         for live in &channel.htlcs {
             let htlc_id = live.htlc.id;
-            let source = Source { slot, htlc_id };
-            let known = previous.get(&source);
+            let incoming_htlc_id = IncomingHtlcId { slot, htlc_id };
+            let known = previous.get(&incoming_htlc_id);
             let is_abandoned = known.is_some_and(|stall| stall.is_abandoned);
             if !is_stalled(channel, live, is_abandoned) {
                 continue;
@@ -56,14 +56,16 @@ impl BudgetIndex {
             let budget_sat = budgets.fold(0u64, |total_sat, budget| {
                 total_sat.saturating_add(budget.compute_value_sat())
             });
-            if budget_sat > 0 || self.unbudgeted.get_amount_sat(source) > 0 {
+            if budget_sat > 0 || self.unbudgeted.get_amount_sat(incoming_htlc_id) > 0 {
                 let stall = Stall {
                     started_at: known.map_or(now, |stall| stall.started_at),
                     is_abandoned,
-                    is_part: !is_abandoned && live.removal.is_none() && live.get_route().is_none(),
+                    is_part: !is_abandoned
+                        && live.removal.is_none()
+                        && live.get_circuit().is_none(),
                     budget_sat,
                 };
-                self.stalls.insert(source, stall);
+                self.stalls.insert(incoming_htlc_id, stall);
             }
         }
     }
@@ -75,23 +77,24 @@ impl BudgetIndex {
         now: Instant,
     ) -> BTreeMap<Slot, Vec<(u64, bool)>> {
         let (mut budget_sat, mut unbudgeted_sat) = (0u64, 0);
-        for (&source, stall) in &self.stalls {
+        for (&incoming_htlc_id, stall) in &self.stalls {
             if now - stall.started_at >= STALL_TIMEOUT {
                 budget_sat = budget_sat.saturating_add(stall.budget_sat);
-                unbudgeted_sat += self.unbudgeted.get_amount_sat(source);
+                unbudgeted_sat += self.unbudgeted.get_amount_sat(incoming_htlc_id);
             }
         }
         let is_costly = budget_sat > self.allocator.inventory.get_total_sat() / 100
             || unbudgeted_sat > max_unbudgeted_sat / 100;
         let mut due = BTreeMap::<_, Vec<_>>::new();
-        for (source, stall) in &mut self.stalls {
+        for (incoming_htlc_id, stall) in &mut self.stalls {
             let timeout = match is_costly && !stall.is_part {
                 true => STALL_TIMEOUT,
                 false => LONG_STALL_TIMEOUT,
             };
             if now - stall.started_at >= timeout {
                 stall.started_at = now;
-                (due.entry(source.slot).or_default()).push((source.htlc_id, stall.is_abandoned));
+                (due.entry(incoming_htlc_id.slot).or_default())
+                    .push((incoming_htlc_id.htlc_id, stall.is_abandoned));
             }
         }
         due
@@ -100,7 +103,7 @@ impl BudgetIndex {
 
 impl Client {
     /// Declares that the caller will fail the incoming HTLC `htlc_id` of `slot`. If that failure is not
-    /// irrevocable within seconds, the client may remove the HTLC's route and bar it from routes in a
+    /// irrevocable within seconds, the client may remove the HTLC's circuit and bar it from circuits in a
     /// step of its own, which frees its backing.
     pub fn abandon_htlc(&self, slot: Slot, htlc_id: u64) {
         let abandon = |index: &mut BudgetIndex| {
@@ -112,7 +115,7 @@ impl Client {
                 is_part: false,
                 budget_sat: 0,
             };
-            let known = index.stalls.entry(Source { slot, htlc_id });
+            let known = index.stalls.entry(IncomingHtlcId { slot, htlc_id });
             known.or_insert(stall).is_abandoned = true;
             index.update_stalls(&state, channel, now);
             Some(())
@@ -135,7 +138,7 @@ impl Client {
                 // A closing channel's outputs are retired instead.
                 (index
                     .stalls
-                    .extract_if(build_source_range(slot), |_, _| true))
+                    .extract_if(build_incoming_htlc_id_range(slot), |_, _| true))
                 .for_each(drop);
                 continue;
             }
@@ -151,11 +154,11 @@ impl Client {
     async fn bar_stalls(&self, slot: Slot, stalls: &[(u64, bool)]) -> Result<()> {
         let mut cancellations = BTreeMap::<_, Vec<_>>::new();
         let state = self.require_state(slot)?;
-        for route in iter_stalled(&state, stalls).filter_map(LiveHtlc::get_route) {
-            let operations = vec![Operation::CancelTicket(route.ticket)];
-            if self.dry_run(route.slot, &operations).is_ok() {
+        for circuit in iter_stalled(&state, stalls).filter_map(LiveHtlc::get_circuit) {
+            let operations = vec![Operation::CancelOfferId(circuit.offer_id)];
+            if self.dry_run(circuit.slot, &operations).is_ok() {
                 cancellations
-                    .entry(route.slot)
+                    .entry(circuit.slot)
                     .or_default()
                     .push(operations);
             }
@@ -172,11 +175,11 @@ impl Client {
             Vec::from_iter(iter_stalled(state, stalls).map(|live| {
                 let (htlc_id, evidence) = (live.htlc.id, Evidence::Certified);
                 let unroute =
-                    (live.get_route()).map(|_| Operation::UnrouteHtlc { htlc_id, evidence });
+                    (live.get_circuit()).map(|_| Operation::UnrouteHtlc { htlc_id, evidence });
                 Vec::from_iter(
                     unroute
                         .into_iter()
-                        .chain([Operation::BarRoutes { htlc_id }]),
+                        .chain([Operation::BarCircuits { htlc_id }]),
                 )
             }))
         };

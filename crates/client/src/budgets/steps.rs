@@ -21,14 +21,14 @@ use crate::steps::driver::StepDriver;
 const MIN_SPARE_OUTPUT_COUNT: usize = 128;
 
 impl Client {
-    /// Adds to `operations`, which follow `parent`, the requests for their routes and parts, and the admissions and
+    /// Adds to `operations`, which follow `parent`, the requests for their circuits and parts, and the admissions and
     /// ends whose statements are complete. Keep the result until the step is logged or has failed.
     pub(crate) fn add_budget_operations(
         &self,
         parent: &SlotState,
         operations: &mut Vec<Operation>,
     ) -> Option<ProposedRequests> {
-        let mut proposed = self.add_route_requests(parent, operations);
+        let mut proposed = self.add_circuit_requests(parent, operations);
         self.add_part_requests(parent, operations, &mut proposed);
         if !parent.budgets.is_empty() {
             // A voter that has recorded the channel's close refuses an admission.
@@ -120,8 +120,8 @@ impl Client {
         let mut due = Vec::new();
         for budget in &state.budgets {
             let is_obsolete = self.is_obsolete(state, budget);
-            if let Some(route) = budget.get_route().filter(|_| !is_obsolete) {
-                (index.source_slots).insert((route.slot, route.ticket, state.slot));
+            if let Some(circuit) = budget.get_circuit().filter(|_| !is_obsolete) {
+                (index.incoming_slots).insert((circuit.slot, circuit.offer_id, state.slot));
             }
             let missing =
                 iter_outpoints(budget).filter(|item| inventory.get_value_sat(item).is_none());
@@ -159,7 +159,7 @@ impl Client {
     }
 
     pub(super) fn is_obsolete(&self, state: &SlotState, budget: &Budget) -> bool {
-        let outgoing = (budget.get_route()).map(|route| self.get_state(route.slot));
+        let outgoing = (budget.get_circuit()).map(|circuit| self.get_state(circuit.slot));
         let paid = outgoing.as_ref().map_or(Some(state), Option::as_deref);
         (paid.and_then(|paid| paid.channel.as_ref())).is_some_and(|paid| budget.is_obsolete(paid))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lnquorum_channel::Htlc;
-use lnquorum_protocol::{Channel, Rule, Slot, Source, Violation};
+use lnquorum_protocol::{Channel, IncomingHtlcId, Rule, Slot, Violation};
 
 use super::quotas::{PeerId, Quotas, Usage};
 
@@ -13,7 +13,7 @@ const EXPIRY_MARGIN_BLOCKS: u32 = 144;
 #[derive(Default)]
 pub(super) struct UnbudgetedHtlcs {
     pub quotas: Quotas,
-    htlcs: BTreeMap<Source, UnbudgetedHtlc>,
+    htlcs: BTreeMap<IncomingHtlcId, UnbudgetedHtlc>,
     total_sat: u64,
 }
 
@@ -41,37 +41,43 @@ impl UnbudgetedHtlcs {
     /// Counts `htlc` if it is within `limit_sat` and its peer's quota. A repeated call counts once.
     pub fn admit_htlc(
         &mut self,
-        source: Source,
+        incoming_htlc_id: IncomingHtlcId,
         htlc: UnbudgetedHtlc,
         limit_sat: u64,
     ) -> Result<(), Violation> {
-        let added_sat = htlc.amount_sat.saturating_sub(self.get_amount_sat(source));
+        let added_sat = htlc
+            .amount_sat
+            .saturating_sub(self.get_amount_sat(incoming_htlc_id));
         if added_sat > 0 {
             let (name, subject) = ("max_unbudgeted_sat", "HTLCs without a budget");
             Rule::FeeReserve.require_at_most(name, self.total_sat + added_sat, limit_sat)?;
             self.quotas.set_limit(Usage::from_sat(limit_sat));
             (self.quotas).check_usage(&htlc.peer_id, Usage::from_sat(added_sat), subject)?;
-            self.insert_htlc(source, htlc);
+            self.insert_htlc(incoming_htlc_id, htlc);
         }
         Ok(())
     }
 
     /// Counts `htlc` whatever the limits.
-    pub fn insert_htlc(&mut self, source: Source, htlc: UnbudgetedHtlc) {
-        let previous = self.htlcs.insert(source, htlc);
+    pub fn insert_htlc(&mut self, incoming_htlc_id: IncomingHtlcId, htlc: UnbudgetedHtlc) {
+        let previous = self.htlcs.insert(incoming_htlc_id, htlc);
         let previous_sat = previous.map_or(0, |previous| previous.amount_sat);
         self.replace_amount(htlc.peer_id, previous_sat, htlc.amount_sat);
     }
 
-    /// Returns the amount that counts for `source`, or 0.
-    pub fn get_amount_sat(&self, source: Source) -> u64 {
-        self.htlcs.get(&source).map_or(0, |htlc| htlc.amount_sat)
+    /// Returns the amount that counts for `incoming_htlc_id`, or 0.
+    pub fn get_amount_sat(&self, incoming_htlc_id: IncomingHtlcId) -> u64 {
+        self.htlcs
+            .get(&incoming_htlc_id)
+            .map_or(0, |htlc| htlc.amount_sat)
     }
 
     /// Stops counting the HTLCs of `slot` whose id `has_ended`.
     pub fn remove_ended(&mut self, slot: Slot, has_ended: impl Fn(u64) -> bool) {
-        let sources = super::build_source_range(slot);
-        let ended = (self.htlcs).extract_if(sources, |source, _| has_ended(source.htlc_id));
+        let incoming_htlc_ids = super::build_incoming_htlc_id_range(slot);
+        let ended = (self.htlcs).extract_if(incoming_htlc_ids, |incoming_htlc_id, _| {
+            has_ended(incoming_htlc_id.htlc_id)
+        });
         for (_, htlc) in Vec::from_iter(ended) {
             self.replace_amount(htlc.peer_id, htlc.amount_sat, 0);
         }
@@ -107,7 +113,7 @@ mod tests {
             cltv_expiry: 500,
         };
         let slot = peer.into();
-        (htlcs.admit_htlc(Source { slot, htlc_id }, htlc, 500_000)).is_ok()
+        (htlcs.admit_htlc(IncomingHtlcId { slot, htlc_id }, htlc, 500_000)).is_ok()
     }
 
     #[test]

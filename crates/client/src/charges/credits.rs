@@ -41,7 +41,7 @@ impl SpendingAllowance {
             let next_charge = Charge {
                 subject: ChargeSubject::Payment {
                     slot: PAYMENT_SLOT,
-                    ticket: 0,
+                    offer_id: 0,
                     payment_hash: [0; 32],
                 },
                 amount_msat: 0,

@@ -49,7 +49,7 @@ impl Client {
         let result = self.submit(StepRequest {
             slot,
             operations: vec![Operation::UpdateAllowances(Box::new(update))],
-            note: Vec::new(),
+            step_metadata: Vec::new(),
             peer_nonce: None,
         });
         let result = result.await;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    Charge, ChargeList, ChargeSubject, Missing, Operation, Refusal, Rule, Slot, SlotState, Source,
-    Transition, ValidationContext, Violation,
+    Charge, ChargeList, ChargeSubject, IncomingHtlcId, Missing, Operation, Refusal, Rule, Slot,
+    SlotState, Transition, ValidationContext, Violation,
 };
 
 use super::plan::Plan;
@@ -14,13 +14,13 @@ use crate::error::{ClientError, Result};
 
 impl Client {
     /// [`Self::dry_run`], or [`Self::dry_run_after`] with a `parent`, as if the table had charged
-    /// `write_offs`: the incoming HTLCs with their routes' `amount_msat`.
+    /// `write_offs`: the incoming HTLCs with their circuits' `amount_msat`.
     pub fn dry_run_with_write_offs(
         &self,
         slot: Slot,
         parent: Option<&Transition>,
         operations: &[Operation],
-        write_offs: &[(Source, u64)],
+        write_offs: &[(IncomingHtlcId, u64)],
     ) -> Result<Transition> {
         let result = match parent {
             Some(parent) => self.dry_run_after(parent, operations),
@@ -46,7 +46,10 @@ impl Client {
     }
 
     /// Like [`Self::obtain_charge`] for each of `write_offs`, but plans either all charges or none.
-    pub async fn obtain_write_off_charges(&self, write_offs: &[(Source, u64)]) -> Result<()> {
+    pub async fn obtain_write_off_charges(
+        &self,
+        write_offs: &[(IncomingHtlcId, u64)],
+    ) -> Result<()> {
         self.check_proposing()?;
         let charges = self.build_write_off_charges(write_offs);
         self.with_plan(|plan, validation_context| {
@@ -65,17 +68,21 @@ impl Client {
         self.wait_for_table(self.compute_deadline(), is_ready).await
     }
 
-    fn build_write_off_charges(&self, write_offs: &[(Source, u64)]) -> Vec<Charge> {
+    fn build_write_off_charges(&self, write_offs: &[(IncomingHtlcId, u64)]) -> Vec<Charge> {
         let valid_until_s = self.get_time_s() + CHARGE_VALIDITY_S;
-        Vec::from_iter(write_offs.iter().map(|&(source, amount_msat)| Charge {
-            subject: ChargeSubject::WriteOff(source),
-            amount_msat,
-            valid_until_s,
-        }))
+        Vec::from_iter(
+            write_offs
+                .iter()
+                .map(|&(incoming_htlc_id, amount_msat)| Charge {
+                    subject: ChargeSubject::WriteOff(incoming_htlc_id),
+                    amount_msat,
+                    valid_until_s,
+                }),
+        )
     }
 
     /// Returns the planned charges with those of `write_offs`, if the daily limit admits all.
-    fn preview_charges(&self, write_offs: &[(Source, u64)]) -> Result<ChargeList, Refusal> {
+    fn preview_charges(&self, write_offs: &[(IncomingHtlcId, u64)]) -> Result<ChargeList, Refusal> {
         let charges = self.build_write_off_charges(write_offs);
         Ok(self.with_plan(|plan, validation_context| {
             preview_plan(plan, &charges, validation_context)

@@ -124,11 +124,11 @@ impl StepFollower {
         self.shared.is_attached.subscribe()
     }
 
-    /// Returns the note of each slot's last step.
-    pub async fn list_notes(&self) -> Result<Vec<Vec<u8>>, LogError> {
+    /// Returns the metadata of each slot's last step.
+    pub async fn list_step_metadata(&self) -> Result<Vec<Vec<u8>>, LogError> {
         self.flush_writes().await?;
         let records = self.shared.records.lock().await;
-        Ok((records.values().filter_map(Record::get_note))
+        Ok((records.values().filter_map(Record::get_step_metadata))
             .map(<[u8]>::to_vec)
             .collect())
     }

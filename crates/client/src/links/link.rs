@@ -398,7 +398,9 @@ impl LinkState {
                 (Waiter::Transfer(_), _)
                     | (
                         Waiter::Exchange(..),
-                        Request::GetRecord(_) | Request::GetPreimages(_) | Request::GetReceipts(_)
+                        Request::GetRecord(_)
+                            | Request::GetPreimages(_)
+                            | Request::GetInboundPayments(_)
                     )
             );
         // No caller limits the copies of the table that are in flight.

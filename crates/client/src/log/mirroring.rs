@@ -25,14 +25,14 @@ impl Record {
             Self::StepV1 { step, .. } | Self::StepV2 { step, .. } | Self::StepV3 { step, .. } => {
                 build_key(RecordKind::Step, step.header.slot)
             }
-            Self::NoteV1 { header, .. } => build_key(RecordKind::Step, header.slot),
+            Self::StepMetadataV1 { header, .. } => build_key(RecordKind::Step, header.slot),
             Self::FreeSlotV1 { slot, .. } => build_key(RecordKind::FreeSlot, *slot),
-            Self::AnnotationV1 { slot, .. } => build_key(RecordKind::Annotation, *slot),
+            Self::ChannelMetadataV1 { slot, .. } => build_key(RecordKind::ChannelMetadata, *slot),
         }
     }
 
-    pub fn get_note(&self) -> Option<&[u8]> {
-        Some(self.get_step_note()?.1)
+    pub fn get_step_metadata(&self) -> Option<&[u8]> {
+        Some(self.get_header_and_metadata()?.1)
     }
 
     /// Returns a value that differs between two records of one key, unless a standby may keep either.
@@ -43,46 +43,63 @@ impl Record {
             | Self::CheckpointV3 { certified, .. } => compute_version(&certified.certificate),
             // A rotation changes every statement.
             Self::FreeSlotV1 { statements, .. } => compute_version(&statements.first()),
-            Self::AnnotationV1 { bytes, .. } => compute_version(bytes),
-            _ => compute_version(&self.get_step_note()),
+            Self::ChannelMetadataV1 { bytes, .. } => compute_version(bytes),
+            _ => compute_version(&self.get_header_and_metadata()),
         }
     }
 
-    fn get_step_note(&self) -> Option<(&StepHeader, &[u8])> {
+    fn get_header_and_metadata(&self) -> Option<(&StepHeader, &[u8])> {
         match self {
-            Self::StepV1 { step, note }
-            | Self::StepV2 { step, note }
-            | Self::StepV3 { step, note, .. } => Some((&step.header, note)),
-            Self::NoteV1 { header, note } => Some((header, note)),
+            Self::StepV1 {
+                step,
+                step_metadata,
+            }
+            | Self::StepV2 {
+                step,
+                step_metadata,
+            }
+            | Self::StepV3 {
+                step,
+                step_metadata,
+                ..
+            } => Some((&step.header, step_metadata)),
+            Self::StepMetadataV1 {
+                header,
+                step_metadata,
+            } => Some((header, step_metadata)),
             _ => None,
         }
     }
 }
 
-/// Returns the position of the previous step, which the step with `header` and `note` waits for. Returns `None`
-/// if it must wait for itself, because this host lacks the note of its parent state.
+/// Returns the position of the previous step, which the step with `header` and `step_metadata` waits for. Returns `None`
+/// if it must wait for itself, because this host lacks the step metadata of its parent state.
 pub(super) fn find_covering_position(
     data: &SlotData,
     header: &StepHeader,
-    note: &[u8],
+    step_metadata: &[u8],
 ) -> Option<u64> {
-    let has_parent_note = (data.note.as_ref()).is_some_and(|(previous, bytes)| {
-        previous.state == header.parent_state && !bytes.is_empty()
-    });
-    (has_parent_note || note.is_empty()).then_some(data.stream_position)
+    let has_parent_step_metadata =
+        (data.step_metadata.as_ref()).is_some_and(|(previous, bytes)| {
+            previous.state == header.parent_state && !bytes.is_empty()
+        });
+    (has_parent_step_metadata || step_metadata.is_empty()).then_some(data.stream_position)
 }
 
 /// Returns the record of the slot's last logged step.
 fn build_step_record(data: &SlotData) -> Option<Record> {
-    let (header, note) = data.note.clone()?;
+    let (header, step_metadata) = data.step_metadata.clone()?;
     Some(
         match data.pending_steps.iter().find(|step| step.header == header) {
             Some(step) => Record::StepV3 {
                 step: step.clone(),
-                note,
+                step_metadata,
                 checked_offer: find_needed_offer(data),
             },
-            None => Record::NoteV1 { header, note },
+            None => Record::StepMetadataV1 {
+                header,
+                step_metadata,
+            },
         },
     )
 }
@@ -141,11 +158,16 @@ impl Client {
             RecordKind::FreeSlot,
             statements.map(|statements| Record::FreeSlotV1 { slot, statements }),
         );
-        if let Some(annotations) = self.shared.log.as_ref().map(|log| log.annotations.lock()) {
-            let bytes = annotations.get(&slot).cloned();
+        if let Some(channel_metadata_by_slot) = self
+            .shared
+            .log
+            .as_ref()
+            .map(|log| log.channel_metadata_by_slot.lock())
+        {
+            let bytes = channel_metadata_by_slot.get(&slot).cloned();
             send_record(
-                RecordKind::Annotation,
-                bytes.map(|bytes| Record::AnnotationV1 { slot, bytes }),
+                RecordKind::ChannelMetadata,
+                bytes.map(|bytes| Record::ChannelMetadataV1 { slot, bytes }),
             );
         }
         if let Some(entry) = self.shared.slots.find_entry(slot) {

@@ -1,6 +1,6 @@
 //! The node's log, and the stores behind it.
 
-mod annotations;
+mod channel_metadata;
 mod mirroring;
 pub(crate) mod queue;
 pub(crate) mod step_log;

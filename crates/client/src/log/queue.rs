@@ -1,4 +1,4 @@
-//! The node's log. A step and its note are durable before this process uses its certificate. Certified
+//! The node's log. A step and its metadata are durable before this process uses its certificate. Certified
 //! states and the slot pool are written later, because the voters can supply them again.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -45,7 +45,7 @@ pub(crate) enum Record {
     },
     StepV1 {
         step: Step,
-        note: Vec<u8>,
+        step_metadata: Vec<u8>,
     },
     FreeSlotV1 {
         slot: Slot,
@@ -59,12 +59,12 @@ pub(crate) enum Record {
     /// Its points may have a Shamir sharing.
     StepV2 {
         step: Step,
-        note: Vec<u8>,
+        step_metadata: Vec<u8>,
     },
-    /// The note of the last valid step, which replaces a step that was rejected during its sync.
-    NoteV1 {
+    /// The metadata of the last valid step, which replaces a step that was rejected during its sync.
+    StepMetadataV1 {
         header: StepHeader,
-        note: Vec<u8>,
+        step_metadata: Vec<u8>,
     },
     CheckpointV3 {
         certified: Arc<CertifiedState>,
@@ -73,10 +73,10 @@ pub(crate) enum Record {
     /// A sign check can turn false, so a logged step must not depend on new statements.
     StepV3 {
         step: Step,
-        note: Vec<u8>,
+        step_metadata: Vec<u8>,
         checked_offer: Option<CheckedOffer>,
     },
-    AnnotationV1 {
+    ChannelMetadataV1 {
         slot: Slot,
         bytes: Vec<u8>,
     },
@@ -87,7 +87,7 @@ pub(crate) enum RecordKind {
     Checkpoint = 0,
     Step = 1,
     FreeSlot = 2,
-    Annotation = 3,
+    ChannelMetadata = 3,
 }
 
 pub(crate) enum LogCommand {
@@ -106,7 +106,7 @@ pub(crate) struct LogQueue {
     pub(super) commands: mpsc::UnboundedSender<LogCommand>,
     /// Records to bring up to date, each with its due time. At most three a slot.
     deferred: Mutex<VecDeque<(Instant, RecordKind, Slot)>>,
-    pub(super) annotations: Mutex<BTreeMap<Slot, Vec<u8>>>,
+    pub(super) channel_metadata_by_slot: Mutex<BTreeMap<Slot, Vec<u8>>>,
     /// The error of the first failed commit.
     failure: SetOnce<LogError>,
 }
@@ -118,7 +118,7 @@ impl LogQueue {
             Self {
                 commands,
                 deferred: Mutex::default(),
-                annotations: Mutex::default(),
+                channel_metadata_by_slot: Mutex::default(),
                 failure: SetOnce::new(),
             },
             receiver,
@@ -126,15 +126,15 @@ impl LogQueue {
     }
 
     /// Queues the write. The returned receiver is closed if the writer has stopped.
-    pub(super) fn write_annotation(
+    pub(super) fn write_channel_metadata(
         &self,
         slot: Slot,
         bytes: Vec<u8>,
         stream: &StepStream,
     ) -> oneshot::Receiver<Result<(), LogError>> {
         let (done, result) = oneshot::channel();
-        let record = Record::AnnotationV1 { slot, bytes };
-        let write = encode_write(RecordKind::Annotation, slot, Some(&record));
+        let record = Record::ChannelMetadataV1 { slot, bytes };
+        let write = encode_write(RecordKind::ChannelMetadata, slot, Some(&record));
         stream.send_write(&write);
         let command = LogCommand::Write {
             write,
@@ -361,38 +361,54 @@ impl Client {
                 entry.data.lock().checked_offer = checked_offer;
                 slots.insert_state(certified);
             }
-            Record::StepV1 { step, note } | Record::StepV2 { step, note } => {
+            Record::StepV1 {
+                step,
+                step_metadata,
+            }
+            | Record::StepV2 {
+                step,
+                step_metadata,
+            } => {
                 self.load_record(Record::StepV3 {
                     step,
-                    note,
+                    step_metadata,
                     checked_offer: None,
                 });
             }
             Record::StepV3 {
                 step,
-                note,
+                step_metadata,
                 checked_offer,
             } => {
                 let entry = slots.get_or_insert_entry(step.header.slot);
                 let mut data = entry.data.lock();
-                let is_empty = note.is_empty();
+                let is_empty = step_metadata.is_empty();
                 let previous = data
-                    .note
-                    .replace((step.header, note))
+                    .step_metadata
+                    .replace((step.header, step_metadata))
                     .map(|(_, bytes)| bytes);
                 let previous = previous.filter(|bytes| !bytes.is_empty());
-                data.dropped_note = previous.or(data.dropped_note.take()).filter(|_| is_empty);
+                data.dropped_step_metadata = previous
+                    .or(data.dropped_step_metadata.take())
+                    .filter(|_| is_empty);
                 if step.header.sequence >= data.get_step_count() {
                     data.pending_steps.push(step);
                     data.checked_offer = checked_offer.or(data.checked_offer.take());
                 }
             }
-            Record::NoteV1 { header, note } => {
-                slots.get_or_insert_entry(header.slot).data.lock().note = Some((header, note));
+            Record::StepMetadataV1 {
+                header,
+                step_metadata,
+            } => {
+                slots
+                    .get_or_insert_entry(header.slot)
+                    .data
+                    .lock()
+                    .step_metadata = Some((header, step_metadata));
             }
-            Record::AnnotationV1 { slot, bytes } => {
+            Record::ChannelMetadataV1 { slot, bytes } => {
                 if let Some(log) = &self.shared.log {
-                    log.annotations.lock().insert(slot, bytes);
+                    log.channel_metadata_by_slot.lock().insert(slot, bytes);
                 }
             }
             Record::FreeSlotV1 { slot, statements } => self.insert_free_slot(slot, statements),

@@ -18,7 +18,7 @@ use crate::{Client, LogError};
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum SyncDeadline {
     Proposal,
-    /// Also the proposal, if the log lacks the note of the parent state.
+    /// Also the proposal, if the log lacks the step metadata of the parent state.
     Certificate,
 }
 
@@ -38,17 +38,17 @@ impl PendingSync {
 }
 
 impl Client {
-    /// Starts to make `step` and `note` durable, and runs `check` during that sync. If `check` passes,
-    /// it marks the step as pending and signs it. Otherwise it restores the slot's previous note.
+    /// Starts to make `step` and `step_metadata` durable, and runs `check` during that sync. If `check` passes,
+    /// it marks the step as pending and signs it. Otherwise it restores the slot's previous step metadata.
     pub(crate) async fn log_step<T>(
         &self,
         step: Step,
-        mut note: Vec<u8>,
+        mut step_metadata: Vec<u8>,
         deadline: SyncDeadline,
         check: impl Future<Output = Result<T>>,
     ) -> Result<(Arc<SignedStep>, PendingSync, T)> {
         // It stays in memory until the slot's next step, and `borsh::to_vec` allocates 1 KiB.
-        note.shrink_to_fit();
+        step_metadata.shrink_to_fit();
         let header = step.header;
         let entry = self.shared.slots.get_or_insert_entry(header.slot);
         let is_storing =
@@ -57,12 +57,12 @@ impl Client {
             let data = entry.data.lock();
             (
                 find_needed_offer(&data),
-                find_covering_position(&data, &header, &note),
+                find_covering_position(&data, &header, &step_metadata),
             )
         };
         let record = Record::StepV3 {
             step: step.clone(),
-            note,
+            step_metadata,
             checked_offer: checked_offer.filter(|_| step.operations.iter().any(is_storing)),
         };
         let is_overlapped = deadline == SyncDeadline::Certificate && previous_position.is_some();
@@ -86,8 +86,11 @@ impl Client {
         if checked.is_ok() {
             self.load_record(record);
         } else {
-            let previous = entry.data.lock().note.clone();
-            let previous = previous.map(|(header, note)| Record::NoteV1 { header, note });
+            let previous = entry.data.lock().step_metadata.clone();
+            let previous = previous.map(|(header, step_metadata)| Record::StepMetadataV1 {
+                header,
+                step_metadata,
+            });
             let mut restoration = self.append_record(&header, previous.as_ref(), None)?;
             restoration.wait_until_durable().await?;
         }

@@ -46,7 +46,7 @@ impl Client {
         let name = reason.name();
         match (count, reason.get_scope()) {
             (None, _) => tracing::debug!(slot, reason = name, "refused a forward: {reason}"),
-            (Some(count), RefusalScope::Route) => {
+            (Some(count), RefusalScope::PaymentCircuit) => {
                 tracing::info!(slot, reason = name, count, "refused a forward: {reason}")
             }
             (Some(count), _) => {
@@ -66,8 +66,8 @@ impl Client {
         let activity = &self.shared.activity;
         activity.step_duration.observe(duration.as_secs_f64());
         for live in &effects.finished_htlcs {
-            if let Some(route) = live.get_route().filter(|_| live.is_fulfilled()) {
-                let fee_msat = live.htlc.amount_msat.saturating_sub(route.amount_msat);
+            if let Some(circuit) = live.get_circuit().filter(|_| live.is_fulfilled()) {
+                let fee_msat = live.htlc.amount_msat.saturating_sub(circuit.amount_msat);
                 activity.fee_income_msat.inc_by(fee_msat);
             }
             if !matches!(live.get_backing(), Some((_, Backing::Forward(_)))) {
@@ -115,7 +115,7 @@ impl Activity {
         for (reason, record) in HtlcRefusal::ALL.iter().zip(records) {
             let outcome = match reason.get_scope() {
                 RefusalScope::Outage | RefusalScope::Limit => "refused",
-                RefusalScope::Route => "unroutable",
+                RefusalScope::PaymentCircuit => "unroutable",
             };
             add_series(outcome, reason.name(), record.count);
         }

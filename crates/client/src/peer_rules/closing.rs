@@ -5,7 +5,7 @@ use lnquorum_channel::{ClosingProposal, Side, is_valid_shutdown_script};
 use lnquorum_protocol::{Backing, Channel, LocalUpdate, Rule, Update, Violation};
 
 /// Checks that we can send our first `shutdown`. Getting a replaced commitment revoked may take a
-/// probe, which must precede it.
+/// padding HTLC, which must precede it.
 pub fn check_shutdown(channel: &Channel) -> Result<(), Violation> {
     Rule::MutualClose.require(
         channel.replaced_numbers.is_none(),
@@ -24,7 +24,7 @@ pub fn check_update_after_shutdown(
         Update::Add {
             funding: (_, backing),
             ..
-        } if *backing != Backing::Probe => "update_add_htlc",
+        } if *backing != Backing::PaddingHtlc => "update_add_htlc",
         Update::Fee { .. } if channel.htlcs.is_empty() => "update_fee",
         _ => return Ok(()),
     };

@@ -3,7 +3,7 @@
 
 use lnquorum_channel::{CommitmentFormat, Side, compute_commitment_weight, is_htlc_trimmed};
 use lnquorum_protocol::{
-    Backing, Channel, Generation, RemoteUpdate, Rule, Ticket, Update, Violation,
+    Backing, Channel, Generation, OfferId, RemoteUpdate, Rule, Update, Violation,
 };
 
 /// BOLT 2's fee spike buffer: as funder we keep enough for this multiple of the feerate.
@@ -106,18 +106,18 @@ impl FeeBudget {
 }
 
 /// Applies [`FeeBudget`] to the HTLCs that the peer's newest commitment in `channel` is the first to
-/// have, apart from a probe. The error has the ticket of the first that the funder cannot afford.
-pub fn check_new_offers(channel: &Channel) -> Result<(), (Ticket, Violation)> {
+/// have, apart from a padding HTLC. The error has the offer id of the first that the funder cannot afford.
+pub fn check_new_offers(channel: &Channel) -> Result<(), (OfferId, Violation)> {
     let mut offers = (channel.htlcs.iter())
         .filter(|live| live.is_newly_offered())
         .filter_map(|live| {
-            let (ticket, backing) = live.get_backing()?;
-            (backing != Backing::Probe).then_some((ticket, live.htlc.amount_msat))
+            let (offer_id, backing) = live.get_backing()?;
+            (backing != Backing::PaddingHtlc).then_some((offer_id, live.htlc.amount_msat))
         });
     let mut budget = FeeBudget::new(channel, None);
     (offers.clone()).for_each(|(_, amount_msat)| budget.remove_offer(amount_msat));
-    offers.try_for_each(|(ticket, amount_msat)| {
-        (budget.add_offer(amount_msat)).map_err(|violation| (ticket, violation))
+    offers.try_for_each(|(offer_id, amount_msat)| {
+        (budget.add_offer(amount_msat)).map_err(|violation| (offer_id, violation))
     })
 }
 

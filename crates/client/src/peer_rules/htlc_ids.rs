@@ -3,10 +3,10 @@
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::{Channel, Operation, Update};
 
-/// Yields the HTLCs that the `HoldLocal` in `operations` adds to `channel`.
+/// Yields the HTLCs that the `StoreLocalCommitment` in `operations` adds to `channel`.
 pub fn iter_added_htlcs(channel: &Channel, operations: &[Operation]) -> impl Iterator<Item = Htlc> {
     let updates = operations.iter().flat_map(|operation| match operation {
-        Operation::HoldLocal { updates, .. } => &updates[..],
+        Operation::StoreLocalCommitment { updates, .. } => &updates[..],
         _ => &[],
     });
     let mut ids = channel.next_remote_htlc_id..;

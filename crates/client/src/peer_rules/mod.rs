@@ -11,4 +11,6 @@ pub use fee_budget::{
     FeeBudget, check_new_offers, compute_affordable_feerate, compute_spendable_msat,
 };
 pub use htlc_ids::iter_added_htlcs;
-pub use replacement::{check_replaceable, is_at_probe_limit, iter_droppable_htlcs, needs_probe};
+pub use replacement::{
+    check_replaceable, is_at_padding_htlc_limit, iter_droppable_htlcs, needs_padding_htlc,
+};

@@ -46,7 +46,7 @@ impl Client {
         operations: &[Operation],
     ) -> Option<OwnershipTimer<'_>> {
         let pace = &self.shared.point_fetcher.warming_pace;
-        let is_timed = matches!(operations, [Operation::RaiseTicketFloor(_)])
+        let is_timed = matches!(operations, [Operation::RaiseOfferIdFloor(_)])
             && !entry.data.lock().has_own_step;
         is_timed.then(|| {
             pace.lock().start_step();

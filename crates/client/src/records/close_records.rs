@@ -17,8 +17,8 @@ use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
 
-/// How many request timeouts a voter gets for its records of the sources.
-const MAX_SOURCE_ATTEMPT_COUNT: u32 = 3;
+/// How many request timeouts a voter gets for its records of the incoming channels.
+const MAX_INCOMING_RECORD_ATTEMPT_COUNT: u32 = 3;
 
 /// What a close quorum holds after it has recorded a channel's close.
 #[derive(Clone, Debug)]
@@ -26,11 +26,11 @@ pub struct ClosedRecords {
     /// The channel's record.
     pub record: SlotRecord,
     /// The certified states that may have an outgoing budget for the channel.
-    pub source_states: Vec<Arc<SlotState>>,
+    pub incoming_states: Vec<Arc<SlotState>>,
 }
 
 impl Client {
-    /// Has a close quorum record the close of `slot`, and reads the channel and its sources from those
+    /// Has a close quorum record the close of `slot`, and reads the channel and its incoming channels from those
     /// same voters. One of them is honest and in any update quorum. So the result has each budget that a
     /// forward can still use, and shows as obsolete each one that can end off chain.
     pub async fn record_close(&self, slot: Slot) -> Result<ClosedRecords> {
@@ -38,7 +38,7 @@ impl Client {
         let mut reads: FuturesUnordered<_> = (self.list_voters().iter())
             .map(|voter| self.read_close_record(voter, request.clone()))
             .collect();
-        let (mut items, mut source_slots) = (ReportedItems::default(), BTreeSet::new());
+        let (mut items, mut incoming_slots) = (ReportedItems::default(), BTreeSet::new());
         let (mut reporter_count, voter_count) = (0, self.cluster().quorums().close);
         while reporter_count < voter_count {
             let Some(result) = reads.next().await else {
@@ -48,19 +48,19 @@ impl Client {
             };
             if let Some((report, slots)) = result {
                 items.add_report(report);
-                source_slots.extend(slots);
+                incoming_slots.extend(slots);
                 reporter_count += 1;
             }
         }
         Ok(ClosedRecords {
             record: self.build_record(slot, items),
-            source_states: Vec::from_iter(
-                (source_slots.into_iter()).filter_map(|slot| self.get_state(slot)),
+            incoming_states: Vec::from_iter(
+                (incoming_slots.into_iter()).filter_map(|slot| self.get_state(slot)),
             ),
         })
     }
 
-    /// Returns the verified report of `voter` and its source slots, once their states are merged.
+    /// Returns the verified report of `voter` and its incoming slots, once their states are merged.
     async fn read_close_record(
         &self,
         voter: VoterIndex,
@@ -75,20 +75,20 @@ impl Client {
         };
         let CloseRecord {
             report,
-            source_slots,
+            incoming_slots,
         } = *record;
         let report = self.merge_slot_report(voter, (report.slot == slot).then_some(report)?)?;
-        (stream::iter(&source_slots).map(Ok))
+        (stream::iter(&incoming_slots).map(Ok))
             .try_for_each_concurrent(MAX_CONCURRENT_PAGE_COUNT, |slot| {
-                self.merge_source_record(voter, *slot)
+                self.merge_incoming_record(voter, *slot)
             })
             .await
             .ok()?;
-        Some((report, source_slots))
+        Some((report, incoming_slots))
     }
 
-    async fn merge_source_record(&self, voter: VoterIndex, slot: Slot) -> Result<()> {
-        for retry_count in 0..MAX_SOURCE_ATTEMPT_COUNT {
+    async fn merge_incoming_record(&self, voter: VoterIndex, slot: Slot) -> Result<()> {
+        for retry_count in 0..MAX_INCOMING_RECORD_ATTEMPT_COUNT {
             if self.fetch_slot_report(voter, slot).await.is_some() {
                 return Ok(());
             }

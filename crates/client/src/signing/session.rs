@@ -377,7 +377,8 @@ impl Client {
         let live = channel.and_then(|channel| channel.find_htlc(Side::Local, htlc_id));
         matches!(subject, SigningTarget::RemoteCommitment { .. })
             && live.is_some_and(|live| {
-                live.is_newly_offered() && !matches!(live.get_backing(), Some((_, Backing::Probe)))
+                live.is_newly_offered()
+                    && !matches!(live.get_backing(), Some((_, Backing::PaddingHtlc)))
             })
     }
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use lnquorum_protocol::{Missing, Operation, Request, Response, Route, Step, StepCheck, Vote};
+use lnquorum_protocol::{
+    Missing, Operation, PaymentCircuit, Request, Response, Step, StepCheck, Vote,
+};
 use tokio::time::Instant;
 
 use crate::Client;
@@ -110,7 +112,7 @@ impl StepDriver {
                 Operation::UnroutePayment { .. } | Operation::ReleasePaymentRecord { .. }
             )
         }) && !step.has_valid_checks(self.client.cluster());
-        if lacks_checks || self.client.has_expired_route(step) {
+        if lacks_checks || self.client.has_expired_circuit(step) {
             return Ok(false);
         }
         self.collect_checks(step).await.map(|_| true)
@@ -118,17 +120,17 @@ impl StepDriver {
 }
 
 impl Client {
-    /// Tells whether `step` has a route whose ticket another process has used up. Voters accept it, but
+    /// Tells whether `step` has a circuit whose offer id another process has used up. Voters accept it, but
     /// no state would prove that it has failed.
-    fn has_expired_route(&self, step: &Step) -> bool {
-        let is_expired = |route: &Route| {
-            let state = self.get_state(route.slot);
+    fn has_expired_circuit(&self, step: &Step) -> bool {
+        let is_expired = |circuit: &PaymentCircuit| {
+            let state = self.get_state(circuit.slot);
             let channel = state.as_ref().and_then(|state| state.channel.as_ref());
-            channel.is_some_and(|channel| !channel.tickets.is_unused(route.ticket))
+            channel.is_some_and(|channel| !channel.offer_ids.is_unused(circuit.offer_id))
         };
         step.operations.iter().any(|operation| match operation {
-            Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. } => {
-                is_expired(route)
+            Operation::RouteHtlc { circuit, .. } | Operation::RoutePayment { circuit, .. } => {
+                is_expired(circuit)
             }
             _ => false,
         })

@@ -18,7 +18,7 @@ use crate::signing::outputs::{CommitmentSubject, count_commitment_jobs};
 use crate::signing::vote_lock::PlannedSession;
 use crate::slots::SlotEntry;
 use crate::steps::certification::VoteRequest;
-use crate::steps::lagging_voters::has_budgeted_route;
+use crate::steps::lagging_voters::has_budgeted_circuit;
 use crate::steps::proposer::Proposer;
 use crate::steps::request::{StepRequest, count_peer_signatures};
 use crate::steps::standby::Standby;
@@ -80,7 +80,7 @@ impl StepDriver {
         let StepRequest {
             slot,
             mut operations,
-            note,
+            step_metadata,
             peer_nonce,
         } = request;
         let (_admission, started_at) = (client.admit_step(slot)?, Instant::now());
@@ -98,10 +98,10 @@ impl StepDriver {
         }
         let statements = (client.obtain_statements(&entry, parent.as_deref(), &operations)).await?;
         // Such a step takes a channel's ownership or shortens its lists, and announces no update.
-        if !matches!(operations[..], [] | [Operation::RaiseTicketFloor(_)]) {
+        if !matches!(operations[..], [] | [Operation::RaiseOfferIdFloor(_)]) {
             client.prefetch_points(slot);
         }
-        if has_budgeted_route(&operations) {
+        if has_budgeted_circuit(&operations) {
             Box::pin(client.wait_for_fresh_quorum()).await;
         }
         let _requests = (parent.as_ref())
@@ -137,7 +137,7 @@ impl StepDriver {
                 transition.check_peer_signatures().map(|()| transition)
             })
         };
-        // A lost note fails a forward back, but would fail a payment of ours for no reason of its route.
+        // Lost step metadata fails a forward back, but would fail a payment of ours for no reason of its circuit.
         let deadline = match peer_check {
             PeerCheck::AfterFailure if !transition.state.has_new_payment() => {
                 SyncDeadline::Certificate
@@ -160,8 +160,9 @@ impl StepDriver {
             };
             Ok((transition, planned))
         };
-        let (step, sync, (transition, planned)) =
-            client.log_step(step, note, deadline, prepare).await?;
+        let (step, sync, (transition, planned)) = client
+            .log_step(step, step_metadata, deadline, prepare)
+            .await?;
         let state = transition.state.clone();
         let outputs = client.build_output_requests(
             is_locking && transition.effects.revoked_number.is_some(),

@@ -89,14 +89,14 @@ impl Client {
     }
 
     /// Returns [`Missing::Ledger`] if `transition` needs a block that no update quorum has. So it does
-    /// for a route that would get no budgets, because failing that back can need those views too.
+    /// for a circuit that would get no budgets, because failing that back can need those views too.
     pub(super) fn check_voter_views(
         &self,
         settings: &Settings,
         operations: &[Operation],
         transition: &Transition,
     ) -> Result<(), Refusal> {
-        if has_budgeted_route(operations)
+        if has_budgeted_circuit(operations)
             && self.measure_view_outage() >= Some(LAGGING_QUORUM_TIMEOUT)
         {
             return Err(Missing::Ledger.into());
@@ -139,8 +139,8 @@ impl Client {
 }
 
 /// Tells whether `operations` route a forward that needs budgets.
-pub(super) fn has_budgeted_route(operations: &[Operation]) -> bool {
+pub(super) fn has_budgeted_circuit(operations: &[Operation]) -> bool {
     operations.iter().any(|operation| {
-        matches!(operation, Operation::RouteHtlc { route, .. } if needs_budget(route.amount_msat))
+        matches!(operation, Operation::RouteHtlc { circuit, .. } if needs_budget(circuit.amount_msat))
     })
 }

@@ -17,18 +17,18 @@ impl StepDriver {
         Ok((driver, client.require_state(slot)?))
     }
 
-    /// Certifies `operations`, which leave the commitments unchanged. The caller's note describes those
+    /// Certifies `operations`, which leave the commitments unchanged. The caller's step metadata describes those
     /// and its messages, so the step keeps a current one.
     pub async fn run_own_step(&mut self, operations: Vec<Operation>) -> Result<()> {
-        let note = {
+        let step_metadata = {
             let data = self.entry.data.lock();
             let current = (data.certified.as_ref()).map(|certified| certified.certificate.header);
-            (data.note.clone()).filter(|(header, _)| Some(*header) == current)
+            (data.step_metadata.clone()).filter(|(header, _)| Some(*header) == current)
         };
         let request = StepRequest {
             slot: self.slot,
             operations,
-            note: note.map(|(_, bytes)| bytes).unwrap_or_default(),
+            step_metadata: step_metadata.map(|(_, bytes)| bytes).unwrap_or_default(),
             peer_nonce: None,
         };
         self.run_step(request).await.map(drop)
@@ -38,7 +38,7 @@ impl StepDriver {
 /// Returns an operation that leaves `state` unchanged.
 pub(crate) fn build_empty_operation(state: &SlotState) -> Operation {
     match &state.channel {
-        Some(channel) => Operation::RaiseTicketFloor(channel.tickets.floor),
+        Some(channel) => Operation::RaiseOfferIdFloor(channel.offer_ids.floor),
         None => Operation::AttachChecks(Vec::new()),
     }
 }

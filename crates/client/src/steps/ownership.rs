@@ -30,7 +30,7 @@ impl Client {
     }
 
     /// [`Self::finish_steps`], and then the step of [`Self::plan_ownership_step`], which keeps a
-    /// current note. Afterwards no step of an earlier process can take effect, so call it before you
+    /// current step metadata. Afterwards no step of an earlier process can take effect, so call it before you
     /// report that an update is refused or absent. A force-closing channel gets no such step.
     pub async fn take_ownership(&self, slot: Slot) -> Result<ResumedSlot> {
         loop {
@@ -65,7 +65,7 @@ impl Client {
 
     /// Calls [`Self::take_ownership`] in the background, if the channel of `slot` is open, recently
     /// closed or has an unrouted incoming HTLC. A pending step may hold or route an HTLC, and a watchtower
-    /// would close the outgoing channel at the route's expiry, also after the close of the incoming one.
+    /// would close the outgoing channel at the circuit's expiry, also after the close of the incoming one.
     pub fn spawn_ownership_step(&self, slot: Slot) {
         self.spawn(move |client| client.retry_ownership_step(slot));
     }
@@ -86,7 +86,7 @@ impl Client {
             let has_unrouted_htlc = channel.htlcs.iter().any(|live| {
                 live.htlc.offerer == Side::Remote
                     && live.removal.is_none()
-                    && live.get_route().is_none()
+                    && live.get_circuit().is_none()
             });
             let spend = ledger
                 .get_spend(&channel.parameters().funding_outpoint)

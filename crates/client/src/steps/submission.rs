@@ -15,8 +15,8 @@ use crate::steps::driver::{PeerCheck, StepDriver};
 use crate::steps::request::StepRequest;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
 
-/// The largest note.
-const MAX_NOTE_BYTES: usize = 16 << 20;
+/// The maximum size of step metadata.
+const MAX_STEP_METADATA_BYTES: usize = 16 << 20;
 
 /// A step that an update quorum has durably recorded.
 #[derive(Debug)]
@@ -36,20 +36,20 @@ pub struct CertifiedStep {
 pub struct ResumedSlot {
     /// The latest certified state.
     pub state: Arc<SlotState>,
-    /// The last note in the log.
-    pub note: Option<Note>,
+    /// The last step metadata in the log.
+    pub step_metadata: Option<StepMetadata>,
     /// Whether a coordinator has requested a force close.
     pub is_closing: bool,
 }
 
-/// The note of a logged step.
+/// The metadata of a logged step.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Note {
+pub struct StepMetadata {
     /// The step's sequence number.
     pub sequence: u64,
     /// Whether that step produced the latest state. If not, the log is old.
     pub is_current: bool,
-    /// The note.
+    /// The step metadata.
     pub bytes: Vec<u8>,
 }
 
@@ -67,7 +67,7 @@ impl Client {
     /// [`Self::submit`] at less CPU time and latency. Once the channel is ready, the client verifies the
     /// peer's signatures only if the step fails; the devices verify them before they vote. It also sends
     /// the step while it syncs the log, and returns after both. A crash during the call can therefore
-    /// leave the step certified, and the log with the previous note.
+    /// leave the step certified, and the log with the previous step metadata.
     ///
     /// Invalid signatures give the same error, but the voters are then locked on the step. The
     /// channel takes no further step, and the caller must force close it.
@@ -89,11 +89,11 @@ impl Client {
         peer_check: PeerCheck,
     ) -> Result<CertifiedStep> {
         self.check_proposing()?;
-        if request.note.len() > MAX_NOTE_BYTES {
-            let length = request.note.len();
-            return Err(ClientError::from(InvalidRequest::NoteLength {
+        if request.step_metadata.len() > MAX_STEP_METADATA_BYTES {
+            let length = request.step_metadata.len();
+            return Err(ClientError::from(InvalidRequest::StepMetadataLength {
                 length,
-                limit_bytes: MAX_NOTE_BYTES,
+                limit_bytes: MAX_STEP_METADATA_BYTES,
             }));
         }
         let submitted_at = Instant::now();
@@ -163,11 +163,14 @@ impl Client {
             .ok_or(ClientError::UnknownSlot(slot))?;
         Ok(ResumedSlot {
             state: certified.state.clone(),
-            note: data.note.as_ref().map(|(header, bytes)| Note {
-                sequence: header.sequence,
-                is_current: *header == certified.certificate.header,
-                bytes: bytes.clone(),
-            }),
+            step_metadata: data
+                .step_metadata
+                .as_ref()
+                .map(|(header, bytes)| StepMetadata {
+                    sequence: header.sequence,
+                    is_current: *header == certified.certificate.header,
+                    bytes: bytes.clone(),
+                }),
             is_closing: data.close_request.is_some(),
         })
     }

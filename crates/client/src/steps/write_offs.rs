@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use lnquorum_protocol::{ChargeSubject, Evidence, Operation, Source, Step};
+use lnquorum_protocol::{ChargeSubject, Evidence, IncomingHtlcId, Operation, Step};
 use tokio::time::sleep;
 
 use crate::Client;
@@ -18,18 +18,22 @@ impl Client {
             return std::future::pending().await;
         }
         loop {
-            for &(source, amount_msat) in &charges {
-                let charge = self.obtain_charge(ChargeSubject::WriteOff(source), amount_msat);
+            for &(incoming_htlc_id, amount_msat) in &charges {
+                let charge =
+                    self.obtain_charge(ChargeSubject::WriteOff(incoming_htlc_id), amount_msat);
                 if let Err(error) = Box::pin(charge).await {
-                    tracing::debug!(?source, "cannot renew the charge of a write-off: {error}");
+                    tracing::debug!(
+                        ?incoming_htlc_id,
+                        "cannot renew the charge of a write-off: {error}"
+                    );
                 }
             }
             sleep(RENEWAL_INTERVAL).await;
         }
     }
 
-    /// Lists the incoming HTLCs that `step` writes off, each with its route's `amount_msat`.
-    fn list_write_offs(&self, step: &Step) -> Vec<(Source, u64)> {
+    /// Lists the incoming HTLCs that `step` writes off, each with its circuit's `amount_msat`.
+    fn list_write_offs(&self, step: &Step) -> Vec<(IncomingHtlcId, u64)> {
         let slot = step.header.slot;
         let find_write_off = |operation: &Operation| match *operation {
             Operation::UnrouteHtlc {
@@ -37,8 +41,9 @@ impl Client {
                 evidence: Evidence::WriteOff,
             } => {
                 let state = self.get_state(slot)?;
-                let (_, route) = (state.list_routes()).find(|(live, _)| live.htlc.id == htlc_id)?;
-                Some((Source { slot, htlc_id }, route.amount_msat))
+                let (_, circuit) =
+                    (state.list_circuits()).find(|(live, _)| live.htlc.id == htlc_id)?;
+                Some((IncomingHtlcId { slot, htlc_id }, circuit.amount_msat))
             }
             _ => None,
         };

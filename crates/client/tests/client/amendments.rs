@@ -6,8 +6,8 @@ use std::time::Duration;
 use lnquorum_client::Client;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, Approval, CloseRequest, CoordinatorSignature, Operation, Request, Response, Rule,
-    Settings, SignedStep, SlotReport, Step, Transition, VoterIndex,
+    AdminOperation, Approval, CloseRequest, CoordinatorSignature, Operation, Request, Response,
+    Rule, Settings, SignedStep, SlotReport, Step, Transition, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +19,7 @@ fn approve_expired_amendment(cluster: &TestCluster) -> Arc<Approval> {
     let mut settings = cluster.cluster.manifest().settings.clone();
     settings.version = 1;
     settings.limits.daily_spending_limit_sat += 1;
-    cluster.approve_act_until(Act::Amend(settings), NOW_S)
+    cluster.approve_admin_operation_until(AdminOperation::Amend(settings), NOW_S)
 }
 
 #[tokio::test(start_paused = true)]
@@ -46,7 +46,7 @@ async fn expired_amendment_of_two_voters_spreads_only_when_it_is_approved_again(
     assert_eq!(channel.client.get_settings().version, 0);
     assert!((2..7).all(|voter| cluster.get_settings_version(voter) == 0));
 
-    let renewed = cluster.approve_act(approval.proposal.act.clone());
+    let renewed = cluster.approve_admin_operation(approval.proposal.admin_operation.clone());
     assert_eq!(channel.client.submit_approval(renewed).await.unwrap(), 7);
     channel.run_update().await;
     assert_eq!(channel.get_state().settings_version, 1);
@@ -71,12 +71,12 @@ fn approve_second_amendment(cluster: &TestCluster) -> Arc<Approval> {
     let mut settings = cluster.cluster.manifest().settings.clone();
     settings.version = 1;
     settings.limits.daily_spending_limit_sat += 2;
-    cluster.approve_act(Act::Amend(settings))
+    cluster.approve_admin_operation(AdminOperation::Amend(settings))
 }
 
 fn has_amendment(cluster: &TestCluster, voter: VoterIndex, approval: &Approval) -> bool {
     let settings = cluster.lock_host(voter).voter.get_settings();
-    Act::Amend(Settings::clone(&settings)) == approval.proposal.act
+    AdminOperation::Amend(Settings::clone(&settings)) == approval.proposal.admin_operation
 }
 
 #[tokio::test(start_paused = true)]
@@ -126,7 +126,7 @@ async fn unreserved_allowance_slot_is_detected() {
     channel.client.check_allowance_slot().unwrap();
     let mut settings = cluster.cluster.manifest().settings.clone();
     (settings.version, settings.limits.allowance_slot) = (1, 13);
-    let approval = cluster.approve_act(Act::Amend(settings));
+    let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
     channel.client.submit_approval(approval).await.unwrap();
     let violation = channel.client.check_allowance_slot().unwrap_err();
     assert_eq!(violation.rule, Rule::FeeReserve);
@@ -191,7 +191,7 @@ pub async fn replace_node_key(
         node_key: cluster.node_key.public_identity(),
         ..cluster.cluster.manifest().settings.clone()
     };
-    let approval = cluster.approve_act(Act::Amend(settings));
+    let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
     (0..6).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
     (old_key, cluster.start_node(&Arc::default()).await)
 }
@@ -239,7 +239,7 @@ async fn make_operator(cluster: &TestCluster, node: &Client, key: &IdentityKey) 
     let mut settings = cluster.cluster.manifest().settings.clone();
     (settings.version, settings.operator_keys) = (1, vec![key.public_identity()]);
     (settings.watchtower_keys).retain(|other| *other != key.public_identity());
-    let approval = cluster.approve_act(Act::Amend(settings));
+    let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
     assert_eq!(node.submit_approval(approval).await.unwrap(), 7);
 }
 
@@ -320,9 +320,16 @@ async fn watchtower_reads_a_close_request_after_a_replaced_key_requested_an_olde
 #[tokio::test(start_paused = true)]
 async fn node_does_not_adopt_an_amendment_that_expires_on_one_voter() {
     let (cluster, _, channel) = start_with_channel(2).await;
-    let act = approve_expired_amendment(&cluster).proposal.act.clone();
+    let admin_operation = approve_expired_amendment(&cluster)
+        .proposal
+        .admin_operation
+        .clone();
     (1..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
-    cluster.submit_approval_at(0, &cluster.approve_act_until(act, NOW_S + 60), NOW_S);
+    cluster.submit_approval_at(
+        0,
+        &cluster.approve_admin_operation_until(admin_operation, NOW_S + 60),
+        NOW_S,
+    );
     sleep(Duration::from_secs(60)).await;
     for voter in 0..7 {
         let mut host = cluster.lock_host(voter);
@@ -348,17 +355,22 @@ async fn unexpired_amendment_of_one_voter_reaches_the_node_and_all_voters() {
 async fn abandoned_amendment_is_replaced_after_a_later_version() {
     let (cluster, log, channel) = start_with_channel(2).await;
     channel.client.shut_down().await;
-    let build_act = |version, node_key| {
-        Act::Amend(Settings {
+    let build_admin_operation = |version, node_key| {
+        AdminOperation::Amend(Settings {
             version,
             node_key,
             ..cluster.cluster.manifest().settings.clone()
         })
     };
     let other_key = IdentityKey::from_seed(&[3; 32]).public_identity();
-    let abandoned = cluster.approve_act_until(build_act(1, other_key), NOW_S);
-    let [first, second] = [1, 2]
-        .map(|version| cluster.approve_act(build_act(version, cluster.node_key.public_identity())));
+    let abandoned =
+        cluster.approve_admin_operation_until(build_admin_operation(1, other_key), NOW_S);
+    let [first, second] = [1, 2].map(|version| {
+        cluster.approve_admin_operation(build_admin_operation(
+            version,
+            cluster.node_key.public_identity(),
+        ))
+    });
     for voter in 0..7 {
         cluster.submit_approval_at(
             voter,

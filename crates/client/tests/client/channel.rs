@@ -54,12 +54,12 @@ pub fn derive_peer_nonce(seed: u64) -> PublicNonce {
     ])
 }
 
-pub fn build_offer(ticket: u64, cltv_expiry: u32) -> LocalUpdate {
+pub fn build_offer(offer_id: u64, cltv_expiry: u32) -> LocalUpdate {
     Update::Add {
         amount_msat: OFFER_MSAT,
         payment_hash: OFFER_HASH,
         cltv_expiry,
-        funding: (ticket, Backing::DailyLimit),
+        funding: (offer_id, Backing::DailyLimit),
     }
 }
 
@@ -124,10 +124,10 @@ impl TestChannel {
     /// Charges the first HTLCs of [`build_offer`] ahead of time. Like a forward, each then needs no
     /// step of the allowance table on its critical path.
     async fn charge_offers(&self) {
-        let build_charge = |ticket| Charge {
+        let build_charge = |offer_id| Charge {
             subject: ChargeSubject::Payment {
                 slot: self.slot,
-                ticket,
+                offer_id,
                 payment_hash: OFFER_HASH,
             },
             amount_msat: OFFER_MSAT,
@@ -146,7 +146,7 @@ impl TestChannel {
         let request = StepRequest {
             slot: PAYMENT_SLOT,
             operations: vec![Operation::UpdateAllowances(Box::new(update))],
-            note: Vec::new(),
+            step_metadata: Vec::new(),
             peer_nonce: None,
         };
         self.client.submit(request).await.unwrap();
@@ -156,18 +156,18 @@ impl TestChannel {
         self.client.get_state(self.slot).unwrap()
     }
 
-    /// Submits a step whose note is its sequence number.
+    /// Submits a step whose metadata is its sequence number.
     pub async fn submit(
         &self,
         operations: Vec<Operation>,
         peer_nonce: Option<PublicNonce>,
     ) -> Result<CertifiedStep, ClientError> {
-        let note = vec![(self.get_state().sequence + 1) as u8];
+        let step_metadata = vec![(self.get_state().sequence + 1) as u8];
         self.client
             .submit(StepRequest {
                 slot: self.slot,
                 operations,
-                note,
+                step_metadata,
                 peer_nonce,
             })
             .await
@@ -175,8 +175,8 @@ impl TestChannel {
 
     /// Runs a full update that offers one more HTLC.
     pub async fn run_update(&self) {
-        let ticket = self.get_state().get_channel().unwrap().next_local_htlc_id;
-        self.sign_remote(vec![build_offer(ticket, HEIGHT + 100)])
+        let offer_id = self.get_state().get_channel().unwrap().next_local_htlc_id;
+        self.sign_remote(vec![build_offer(offer_id, HEIGHT + 100)])
             .await
             .unwrap();
         self.store_secret_and_hold().await;
@@ -279,7 +279,7 @@ impl TestChannel {
         updates: Vec<RemoteUpdate>,
     ) -> Operation {
         let number = self.get_state().get_next_local_number();
-        let build_hold = |signatures| Operation::HoldLocal {
+        let build_hold = |signatures| Operation::StoreLocalCommitment {
             number,
             updates: updates.clone(),
             signatures: Arc::new(signatures),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use lnquorum_client::{Client, MemoryLog, StepLog, StepRequest};
 use lnquorum_protocol::{
-    AllowanceUpdate, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, PaymentRecord,
-    Response, Route, count_encoded_bytes,
+    AllowanceUpdate, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, PaymentCircuit,
+    PaymentRecord, Response, count_encoded_bytes,
 };
 use tokio::time::sleep;
 
@@ -22,7 +22,7 @@ async fn add_charges(client: &Client, slots: std::ops::Range<u32>) {
     let build_charge = |slot| Charge {
         subject: ChargeSubject::Payment {
             slot,
-            ticket: client.get_state(PAYMENT_SLOT).unwrap().sequence,
+            offer_id: client.get_state(PAYMENT_SLOT).unwrap().sequence,
             payment_hash: [0; 32],
         },
         amount_msat: 1000,
@@ -39,7 +39,7 @@ async fn submit_update(client: &Client, charged: Vec<Charge>) {
     let request = StepRequest {
         slot: PAYMENT_SLOT,
         operations: vec![Operation::UpdateAllowances(Box::new(update))],
-        note: Vec::new(),
+        step_metadata: Vec::new(),
         peer_nonce: None,
     };
     client.submit(request).await.unwrap();
@@ -78,11 +78,11 @@ async fn wait_for_table(cluster: &TestCluster, client: &Client, voter: u8) {
 async fn returning_voter_receives_the_missed_steps_and_not_the_payment_records() {
     const RECORD_COUNT: u64 = 4000;
     let (cluster, _, TestChannel { client, .. }) = start_with_channel(2).await;
-    let build_record = |ticket: u64| PaymentRecord {
-        payment_hash: lnquorum_crypto::hash_tagged("test", &ticket),
-        route: Route {
+    let build_record = |offer_id: u64| PaymentRecord {
+        payment_hash: lnquorum_crypto::hash_tagged("test", &offer_id),
+        circuit: PaymentCircuit {
             slot: 1,
-            ticket,
+            offer_id,
             amount_msat: 1,
             cltv_expiry: HEIGHT,
         },
@@ -93,7 +93,7 @@ async fn returning_voter_receives_the_missed_steps_and_not_the_payment_records()
     let request = StepRequest {
         slot: PAYMENT_SLOT,
         operations: vec![Operation::AddPaymentRecords(records)],
-        note: Vec::new(),
+        step_metadata: Vec::new(),
         peer_nonce: None,
     };
     let state = client.submit(request).await.unwrap().state;
@@ -122,7 +122,7 @@ async fn returning_voter_receives_the_missed_steps_and_not_the_data_log() {
             let request = StepRequest {
                 slot: PAYMENT_SLOT,
                 operations: vec![Operation::UpdateDataLog(update)],
-                note: Vec::new(),
+                step_metadata: Vec::new(),
                 peer_nonce: None,
             };
             client.submit(request).await.unwrap();

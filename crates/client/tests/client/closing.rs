@@ -8,7 +8,8 @@ use lnquorum_channel::{ClosingProposal, ClosingVariant, Side};
 use lnquorum_client::ClientError;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
 use lnquorum_protocol::{
-    Act, Closing, Operation, Refusal, Request, Response, SigningTarget, Withdrawal, WithdrawalPart,
+    AdminOperation, Closing, Operation, Refusal, Request, Response, SigningTarget, Withdrawal,
+    WithdrawalPart,
 };
 use tokio::time::sleep;
 
@@ -204,7 +205,7 @@ async fn wallet_spend_needs_only_k_devices() {
     let request = SpendRequest {
         account: Account::Wallet,
         purpose: Purpose::Withdrawal(Box::new(
-            (*cluster.approve_act(Act::Withdraw(withdrawal))).clone(),
+            (*cluster.approve_admin_operation(AdminOperation::Withdraw(withdrawal))).clone(),
         )),
         wallet_inputs,
         fee_sat: 500,

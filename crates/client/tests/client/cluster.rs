@@ -14,8 +14,8 @@ use lnquorum_crypto::{
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::spend::WalletInput;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Proposal, Request,
-    Response, Roster, Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
+    AdminOperation, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Proposal,
+    Request, Response, Roster, Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
     count_encoded_bytes,
 };
 use parking_lot::Mutex;
@@ -332,13 +332,20 @@ impl TestCluster {
             .for_each(|value| host.voter.load_record(value).unwrap());
     }
 
-    /// Returns `act` with the votes of devices 0 to 2.
-    pub fn approve_act(&self, act: Act) -> Arc<Approval> {
-        self.approve_act_until(act, NOW_S + 3600)
+    /// Returns `admin_operation` with the votes of devices 0 to 2.
+    pub fn approve_admin_operation(&self, admin_operation: AdminOperation) -> Arc<Approval> {
+        self.approve_admin_operation_until(admin_operation, NOW_S + 3600)
     }
 
-    pub fn approve_act_until(&self, act: Act, expires_at_s: u64) -> Arc<Approval> {
-        let mut approval = Approval::new(Proposal { expires_at_s, act });
+    pub fn approve_admin_operation_until(
+        &self,
+        admin_operation: AdminOperation,
+        expires_at_s: u64,
+    ) -> Arc<Approval> {
+        let mut approval = Approval::new(Proposal {
+            expires_at_s,
+            admin_operation,
+        });
         (0..3).for_each(|device| {
             approval.add_vote(&self.cluster, device, &self.get_identity(device))
         });

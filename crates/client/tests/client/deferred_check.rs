@@ -21,7 +21,7 @@ fn assert_peer_fault(error: ClientError) {
 /// Submits the peer's next commitment with an invalid signature, and requires the channel to fail.
 async fn submit_invalid_hold(channel: &TestChannel) {
     let (client, slot, mut hold) = (&channel.client, channel.slot, channel.build_hold());
-    if let Operation::HoldLocal { signatures, .. } = &mut hold {
+    if let Operation::StoreLocalCommitment { signatures, .. } = &mut hold {
         Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
     }
     let mut operations = vec![hold];
@@ -31,7 +31,7 @@ async fn submit_invalid_hold(channel: &TestChannel) {
     let request = StepRequest {
         slot,
         operations,
-        note: Vec::new(),
+        step_metadata: Vec::new(),
         peer_nonce: None,
     };
     let result = client.submit_with_deferred_check(request).await;

@@ -10,8 +10,9 @@ use futures::future::try_join_all;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClientError, MemoryLog, StepRequest, VoterState};
 use lnquorum_protocol::{
-    Act, ChargeSubject, CoordinatorSignature, Epoch, Evidence, Operation, PAYMENT_SLOT, Payment,
-    ProposalEpoch, Refusal, Request, Response, Route, SignedStep, Slot, Source, Step, Update,
+    AdminOperation, ChargeSubject, CoordinatorSignature, Epoch, Evidence, IncomingHtlcId,
+    Operation, PAYMENT_SLOT, Payment, PaymentCircuit, ProposalEpoch, Refusal, Request, Response,
+    SignedStep, Slot, Step, Update,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -24,7 +25,7 @@ fn build_request(slot: u32, operations: Vec<Operation>) -> StepRequest {
     StepRequest {
         slot,
         operations,
-        note: Vec::new(),
+        step_metadata: Vec::new(),
         peer_nonce: None,
     }
 }
@@ -62,7 +63,8 @@ fn record_rounds(cluster: &TestCluster) -> Arc<Mutex<Vec<(&'static str, Slot)>>>
 #[tokio::test(start_paused = true)]
 async fn third_process_completes_the_step_of_the_highest_proposal() {
     let (cluster, _, channel) = start_with_channel(2).await;
-    let build_step = |ticket| build_request(channel.slot, vec![Operation::CancelTicket(ticket)]);
+    let build_step =
+        |offer_id| build_request(channel.slot, vec![Operation::CancelOfferId(offer_id)]);
     crash_during_step(&cluster, &channel.client, build_step(1000), &[5, 6]).await;
     set_reachable(&cluster, &[0, 1, 2, 3, 4]);
     let second = start_process(&cluster).await;
@@ -75,13 +77,13 @@ async fn third_process_completes_the_step_of_the_highest_proposal() {
     let third = start_process(&cluster).await;
     wait_until(|| third.is_available()).await;
     let state = third.resume_slot(channel.slot).await.unwrap().state;
-    assert_eq!(state.get_channel().unwrap().tickets.released, [2000]);
+    assert_eq!(state.get_channel().unwrap().offer_ids.released, [2000]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn without_witnesses_the_lock_of_one_late_device_is_respected() {
     let (cluster, _, channel) = start_with_channel(0).await;
-    let step = build_request(channel.slot, vec![Operation::CancelTicket(1000)]);
+    let step = build_request(channel.slot, vec![Operation::CancelOfferId(1000)]);
     crash_during_step(&cluster, &channel.client, step, &[4]).await;
     set_reachable(&cluster, &[0, 1, 2, 3]);
     let client = start_process(&cluster).await;
@@ -89,14 +91,14 @@ async fn without_witnesses_the_lock_of_one_late_device_is_respected() {
     reconnect_voters(&cluster, &client, &[0, 1, 2, 3, 4]);
     wait_until(|| client.is_available()).await;
     let state = client.resume_slot(channel.slot).await.unwrap().state;
-    assert_eq!(state.get_channel().unwrap().tickets.released, [1000]);
+    assert_eq!(state.get_channel().unwrap().offer_ids.released, [1000]);
     TestChannel { client, ..channel }.run_update().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn lock_of_connected_voters_outside_the_first_quorum_of_reports_blocks_no_step() {
     let (cluster, _, channel) = start_with_channel(2).await;
-    let step = build_request(channel.slot, vec![Operation::CancelTicket(1000)]);
+    let step = build_request(channel.slot, vec![Operation::CancelOfferId(1000)]);
     crash_during_step(&cluster, &channel.client, step, &[5, 6]).await;
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
     let client = cluster.start_node(&Arc::default()).await;
@@ -108,9 +110,9 @@ async fn lock_of_connected_voters_outside_the_first_quorum_of_reports_blocks_no_
 #[tokio::test(start_paused = true)]
 async fn step_of_a_minority_waits_for_a_slow_voter_only_if_its_check_fails() {
     const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
-    for (is_valid, expected_tickets) in [(true, vec![1000]), (false, vec![])] {
+    for (is_valid, expected_offer_ids) in [(true, vec![1000]), (false, vec![])] {
         let (cluster, _, channel) = start_with_channel(2).await;
-        let step = build_request(channel.slot, vec![Operation::CancelTicket(1000)]);
+        let step = build_request(channel.slot, vec![Operation::CancelOfferId(1000)]);
         crash_during_step(&cluster, &channel.client, step, &[3, 4]).await;
         set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
         for voter in 1..4 {
@@ -127,8 +129,8 @@ async fn step_of_a_minority_waits_for_a_slow_voter_only_if_its_check_fails() {
         let (resumed, duration) = measure(client.resume_slot(channel.slot)).await;
         let state = resumed.unwrap().state;
         assert_eq!(
-            state.get_channel().unwrap().tickets.released,
-            expected_tickets
+            state.get_channel().unwrap().offer_ids.released,
+            expected_offer_ids
         );
         assert_eq!(duration < SLOW_ROUND_TRIP, is_valid, "{duration:?}");
     }
@@ -137,7 +139,8 @@ async fn step_of_a_minority_waits_for_a_slow_voter_only_if_its_check_fails() {
 #[tokio::test(start_paused = true)]
 async fn unreported_step_that_restarted_voters_have_locked_on_is_finished() {
     let (cluster, _, channel) = start_with_channel(2).await;
-    let build_step = |ticket| build_request(channel.slot, vec![Operation::CancelTicket(ticket)]);
+    let build_step =
+        |offer_id| build_request(channel.slot, vec![Operation::CancelOfferId(offer_id)]);
     crash_during_step(&cluster, &channel.client, build_step(1000), &[6]).await;
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5]);
     let client = start_process(&cluster).await;
@@ -152,31 +155,31 @@ async fn unreported_step_that_restarted_voters_have_locked_on_is_finished() {
     reconnect_voters(&cluster, &client, &[0, 1, 2, 3, 4, 5, 6]);
     sleep(Duration::from_secs(15)).await;
     let state = client.resume_slot(channel.slot).await.unwrap().state;
-    assert_eq!(state.get_channel().unwrap().tickets.released, [1000]);
+    assert_eq!(state.get_channel().unwrap().offer_ids.released, [1000]);
     TestChannel { client, ..channel }.run_update().await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn logged_route_whose_ticket_the_other_node_used_up_is_abandoned() {
+async fn logged_circuit_whose_offer_id_the_other_node_used_up_is_abandoned() {
     let (cluster, log, channel) = start_with_channel(2).await;
     let payment = Payment {
         payment_hash: [9; 32],
         amount_msat: 1000,
         fee_limit_msat: 0,
     };
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: channel.slot,
-        ticket: 1000,
+        offer_id: 1000,
         amount_msat: 1000,
         cltv_expiry: HEIGHT + 100,
     };
     let operations = vec![
         Operation::AddPayment(Box::new(Arc::unwrap_or_clone(
-            cluster.approve_act(Act::Pay(payment)),
+            cluster.approve_admin_operation(AdminOperation::Pay(payment)),
         ))),
         Operation::RoutePayment {
             payment_hash: payment.payment_hash,
-            route,
+            circuit,
         },
     ];
     crash_during_step(
@@ -188,7 +191,7 @@ async fn logged_route_whose_ticket_the_other_node_used_up_is_abandoned() {
     .await;
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
     let other = cluster.start_node(&Arc::<MemoryLog>::default()).await;
-    let raise_floor = build_request(channel.slot, vec![Operation::RaiseTicketFloor(2000)]);
+    let raise_floor = build_request(channel.slot, vec![Operation::RaiseOfferIdFloor(2000)]);
     other.submit(raise_floor).await.unwrap();
 
     let client = cluster.start_node(&log).await;
@@ -247,7 +250,7 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
     for (vote_count, is_decided, has_log) in cases {
         let (cluster, log, channel) = start_with_channel(2).await;
         let build_payment = |payment_hash| {
-            let approval = cluster.approve_act(Act::Pay(Payment {
+            let approval = cluster.approve_admin_operation(AdminOperation::Pay(Payment {
                 payment_hash,
                 amount_msat: 1000,
                 fee_limit_msat: 0,
@@ -255,9 +258,9 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
             Operation::AddPayment(Box::new(Arc::unwrap_or_clone(approval)))
         };
         let payment_hash = compute_payment_hash(&PREIMAGE);
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot: channel.slot,
-            ticket: 1000,
+            offer_id: 1000,
             amount_msat: 1000,
             cltv_expiry: HEIGHT + 100,
         };
@@ -267,10 +270,10 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
                 PAYMENT_SLOT,
                 Operation::RoutePayment {
                     payment_hash,
-                    route,
+                    circuit,
                 },
             ),
-            (channel.slot, Operation::CancelTicket(route.ticket)),
+            (channel.slot, Operation::CancelOfferId(circuit.offer_id)),
         ] {
             let request = build_request(slot, vec![operation]);
             channel.client.submit(request).await.unwrap();
@@ -280,7 +283,7 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
                 PAYMENT_SLOT,
                 vec![Operation::UnroutePayment {
                     payment_hash,
-                    route,
+                    circuit,
                 }],
             )
         };
@@ -334,7 +337,7 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
         let state = client.resume_slot(PAYMENT_SLOT).await.unwrap().state;
         let entry = state.payments.find_entry(&payment_hash).unwrap();
         let is_lost = vote_count == 0 && !is_decided && !has_log;
-        assert_eq!(entry.parts.contains(&route), is_lost);
+        assert_eq!(entry.parts.contains(&circuit), is_lost);
         if is_lost {
             let error = client.submit(build_unroute()).await.unwrap_err();
             assert!(
@@ -351,7 +354,8 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
 #[tokio::test(start_paused = true)]
 async fn successor_makes_progress_with_one_unreported_lock_and_two_crashed_voters() {
     let (cluster, _, channel) = start_with_channel(2).await;
-    let build_step = |ticket| build_request(channel.slot, vec![Operation::CancelTicket(ticket)]);
+    let build_step =
+        |offer_id| build_request(channel.slot, vec![Operation::CancelOfferId(offer_id)]);
     crash_during_step(&cluster, &channel.client, build_step(1000), &[6]).await;
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5]);
     let client = start_process(&cluster).await;
@@ -367,7 +371,8 @@ async fn successor_makes_progress_with_one_unreported_lock_and_two_crashed_voter
 #[tokio::test(start_paused = true)]
 async fn successor_makes_progress_after_restarted_voters_adopt_two_steps() {
     let (cluster, _, channel) = start_with_channel(2).await;
-    let build_step = |ticket| build_request(channel.slot, vec![Operation::CancelTicket(ticket)]);
+    let build_step =
+        |offer_id| build_request(channel.slot, vec![Operation::CancelOfferId(offer_id)]);
     crash_during_step(&cluster, &channel.client, build_step(1000), &[6]).await;
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5]);
     let second = start_process(&cluster).await;
@@ -393,8 +398,8 @@ async fn busiest_slot_is_promised_first_and_only_its_first_step_needs_acceptance
     let rounds = record_rounds(&cluster);
     let client = cluster.start_node(&Arc::default()).await;
     assert_eq!(rounds.lock().drain(..).next(), Some(("promise", busy.slot)));
-    for ticket in [1000, 2000] {
-        let request = build_request(busy.slot, vec![Operation::CancelTicket(ticket)]);
+    for offer_id in [1000, 2000] {
+        let request = build_request(busy.slot, vec![Operation::CancelOfferId(offer_id)]);
         client.submit(request).await.unwrap();
     }
     assert_eq!(
@@ -452,7 +457,7 @@ async fn owner_obtains_a_decision_if_voters_have_promised_an_earlier_process() {
 async fn split_vote_without_a_proposal_refuses_the_step() {
     let (cluster, _, channel) = start_with_channel(2).await;
     for voter in 0..6 {
-        let operations = vec![Operation::CancelTicket(u64::from(voter % 2))];
+        let operations = vec![Operation::CancelOfferId(u64::from(voter % 2))];
         let header = channel
             .client
             .dry_run(channel.slot, &operations)
@@ -473,7 +478,9 @@ async fn split_vote_without_a_proposal_refuses_the_step() {
         };
         channel.client.request(voter, request).await.unwrap();
     }
-    let result = channel.submit(vec![Operation::CancelTicket(2)], None).await;
+    let result = channel
+        .submit(vec![Operation::CancelOfferId(2)], None)
+        .await;
     assert_eq!(result.err(), Some(ClientError::Refused(Refusal::Conflict)));
     channel.verify_close(&channel.client.force_close(channel.slot).await.unwrap());
 }
@@ -522,22 +529,22 @@ async fn check_write_off_after_an_outage(voters: &[u8]) {
         cltv_expiry: HEIGHT + 50,
         funding: (),
     };
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot,
-        ticket: 1000,
+        offer_id: 1000,
         amount_msat,
         cltv_expiry: HEIGHT,
     };
     let hold = channel.build_hold_with(&[], vec![update]);
-    let operations = vec![hold, Operation::RouteHtlc { htlc_id, route }];
+    let operations = vec![hold, Operation::RouteHtlc { htlc_id, circuit }];
     channel.submit(operations, None).await.unwrap();
-    let subject = ChargeSubject::WriteOff(Source { slot, htlc_id });
+    let subject = ChargeSubject::WriteOff(IncomingHtlcId { slot, htlc_id });
     let charge = channel.client.obtain_charge(subject, amount_msat);
     charge.await.unwrap();
     let evidence = Evidence::WriteOff;
     let operations = vec![
         Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::BarRoutes { htlc_id },
+        Operation::BarCircuits { htlc_id },
     ];
     let request = build_request(slot, operations);
     (0..7).for_each(|voter| cluster.lock_host(voter).drops_proposals = !voters.contains(&voter));
@@ -551,7 +558,7 @@ async fn check_write_off_after_an_outage(voters: &[u8]) {
     let client = cluster.start_node(&log).await;
     let resumed = timeout(Duration::from_secs(600), client.resume_slot(slot)).await;
     let state = resumed.expect("no certificate after 600 s").unwrap().state;
-    assert_eq!(state.list_routes().count(), 0);
+    assert_eq!(state.list_circuits().count(), 0);
 }
 
 #[tokio::test(start_paused = true)]

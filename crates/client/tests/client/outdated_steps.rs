@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lnquorum_client::ClientError;
 use lnquorum_protocol::{
-    Act, ChargeSubject, CoordinatorSignature, Evidence, Limits, Operation, Refusal, Request,
-    Response, Route, Settings, SignedStep, Source, Step, Update,
+    AdminOperation, ChargeSubject, CoordinatorSignature, Evidence, IncomingHtlcId, Limits,
+    Operation, PaymentCircuit, Refusal, Request, Response, Settings, SignedStep, Step, Update,
 };
 use tokio::time::{sleep, timeout};
 
@@ -27,7 +27,7 @@ async fn submit_during_amendment(
         ..cluster.cluster.manifest().settings.clone()
     };
     change_limits(&mut settings.limits);
-    let approval = cluster.approve_act(Act::Amend(settings));
+    let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
     (lagging_count..voter_count)
         .for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
     let result = timeout(Duration::from_secs(600), channel.submit(operations, None)).await;
@@ -84,16 +84,16 @@ async fn write_off_in_flight_blocks_no_channel_after_a_lower_limit_or_a_move() {
                 cltv_expiry: HEIGHT + 50,
                 funding: (),
             };
-            let route = Route {
+            let circuit = PaymentCircuit {
                 slot,
-                ticket: 1000,
+                offer_id: 1000,
                 amount_msat,
                 cltv_expiry: HEIGHT,
             };
             let hold = channel.build_hold_with(&[], vec![update]);
-            let operations = vec![hold, Operation::RouteHtlc { htlc_id, route }];
+            let operations = vec![hold, Operation::RouteHtlc { htlc_id, circuit }];
             channel.submit(operations, None).await.unwrap();
-            let subject = ChargeSubject::WriteOff(Source { slot, htlc_id });
+            let subject = ChargeSubject::WriteOff(IncomingHtlcId { slot, htlc_id });
             (channel.client.obtain_charge(subject, amount_msat).await).unwrap();
             let table_slot = channel.client.reserve_slot().await.unwrap().slot;
             // Every voter gets the charge's certificate. The clock is simulated.
@@ -101,7 +101,7 @@ async fn write_off_in_flight_blocks_no_channel_after_a_lower_limit_or_a_move() {
             let evidence = Evidence::WriteOff;
             let operations = vec![
                 Operation::UnrouteHtlc { htlc_id, evidence },
-                Operation::BarRoutes { htlc_id },
+                Operation::BarCircuits { htlc_id },
             ];
             let change_limits = |limits: &mut Limits| {
                 limits.daily_write_off_limit_sat = 0;
@@ -118,7 +118,10 @@ async fn write_off_in_flight_blocks_no_channel_after_a_lower_limit_or_a_move() {
             );
             assert_eq!(result.await, expected);
             let state = channel.client.resume_slot(slot).await.unwrap().state;
-            assert_eq!(state.list_routes().count(), usize::from(expected.is_err()));
+            assert_eq!(
+                state.list_circuits().count(),
+                usize::from(expected.is_err())
+            );
             channel.revoke_local().await.unwrap();
         }
     }
@@ -156,7 +159,7 @@ async fn two_honest_voters_without_an_amendment_restore_no_older_limit() {
     let (cluster, _, channel) = start_with_channel(2).await;
     sleep(Duration::from_secs(1)).await;
     let (signed, settings) = build_outdated_step(&cluster, &channel);
-    let approval = cluster.approve_act(Act::Amend(settings));
+    let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
     (4..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
     let mut checks = Vec::new();
     for voter in (0..7).rev() {
@@ -196,7 +199,7 @@ async fn step_in_flight_survives_an_amendment_restarts_and_a_failover() {
         timeout(Duration::from_secs(2), submission)
             .await
             .unwrap_err();
-        let approval = cluster.approve_act(Act::Amend(settings));
+        let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
         let amend = || (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
         if is_amended_first {
             amend();

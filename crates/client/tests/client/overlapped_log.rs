@@ -63,7 +63,7 @@ async fn start_node(cluster: &TestCluster, records: MemoryLog) -> (Arc<FaultyLog
     (log, client)
 }
 
-/// Returns a channel with the note of its state, whose log has just stalled.
+/// Returns a channel with the step metadata of its state, whose log has just stalled.
 async fn start_with_stalled_log(
     witness_count: usize,
 ) -> (TestCluster, Arc<FaultyLog>, TestChannel) {
@@ -75,14 +75,14 @@ async fn start_with_stalled_log(
     (cluster, log, channel)
 }
 
-/// Holds the peer's next commitment and revokes ours, with the note `[0]`.
+/// Holds the peer's next commitment and revokes ours, with the step metadata `[0]`.
 async fn submit_update(channel: &TestChannel) -> Result<CertifiedStep, ClientError> {
     let (client, slot) = (&channel.client, channel.slot);
     let operations = vec![channel.build_hold(), client.prepare_revocation(slot).await?];
     let request = StepRequest {
         slot,
         operations,
-        note: vec![0],
+        step_metadata: vec![0],
         peer_nonce: None,
     };
     client.submit_with_deferred_check(request).await
@@ -137,8 +137,11 @@ async fn successor_finishes_an_unlogged_step_and_logs_its_next_one_first() {
     channel.client = client;
     let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
     assert_eq!(resumed.state.revoked_count, parent.revoked_count + 1);
-    let note = resumed.note.unwrap();
-    assert_eq!((note.sequence, note.is_current), (parent.sequence, false));
+    let step_metadata = resumed.step_metadata.unwrap();
+    assert_eq!(
+        (step_metadata.sequence, step_metadata.is_current),
+        (parent.sequence, false)
+    );
     channel
         .client
         .fetch_last_secret(channel.slot)
@@ -147,11 +150,11 @@ async fn successor_finishes_an_unlogged_step_and_logs_its_next_one_first() {
 
     // Otherwise a second crash would leave the log two steps behind.
     log.disk.send_replace(Disk::Stalled);
-    let floor = resumed.state.get_channel().unwrap().tickets.floor;
+    let floor = resumed.state.get_channel().unwrap().offer_ids.floor;
     let submission = channel.client.submit_with_deferred_check(StepRequest {
         slot: channel.slot,
-        operations: vec![Operation::RaiseTicketFloor(floor)],
-        note: vec![0],
+        operations: vec![Operation::RaiseOfferIdFloor(floor)],
+        step_metadata: vec![0],
         peer_nonce: None,
     });
     let mut submission = pin!(submission);
@@ -175,7 +178,7 @@ async fn channel_continues_after_any_number_of_votes_on_an_unlogged_step() {
         let submission = channel.client.submit_with_deferred_check(StepRequest {
             slot: channel.slot,
             operations: vec![channel.build_hold()],
-            note: vec![0],
+            step_metadata: vec![0],
             peer_nonce: None,
         });
         assert!(timeout(STALL_DURATION, submission).await.is_err());

@@ -7,8 +7,8 @@ use futures::future::join;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_protocol::{
-    HtlcPreimage, Missing, PreimageReport, RecordKey, Refusal, Request, Response, Source, Update,
-    VoterIndex,
+    HtlcPreimage, IncomingHtlcId, Missing, PreimageReport, RecordKey, Refusal, Request, Response,
+    Update, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 
@@ -132,7 +132,7 @@ async fn preimage_survives_rolling_wipes_without_a_reader() {
 async fn preimage_of_a_fulfillment_that_the_peer_ignores_is_recorded() {
     let (cluster, channel) = start_with_htlc().await;
     let (slot, htlc_id, preimage) = (channel.slot, 0, PREIMAGE);
-    (channel.client).record_preimage_if_unsettled(Source { slot, htlc_id }, preimage);
+    (channel.client).record_preimage_if_unsettled(IncomingHtlcId { slot, htlc_id }, preimage);
     let fulfillment = Update::Fulfill { htlc_id, preimage };
     channel.sign_remote(vec![fulfillment]).await.unwrap();
     sleep(Duration::from_secs(12)).await;
@@ -144,7 +144,7 @@ async fn only_a_preimage_without_a_timely_fulfillment_is_recorded() {
     for is_fulfilled in [true, false] {
         let (cluster, channel) = start_with_htlc().await;
         let (slot, htlc_id, preimage) = (channel.slot, 0, PREIMAGE);
-        (channel.client).record_preimage_if_unsettled(Source { slot, htlc_id }, preimage);
+        (channel.client).record_preimage_if_unsettled(IncomingHtlcId { slot, htlc_id }, preimage);
         if is_fulfilled {
             let fulfillment = Update::Fulfill { htlc_id, preimage };
             channel.sign_remote(vec![fulfillment]).await.unwrap();
@@ -188,7 +188,7 @@ pub async fn write_to_voters(cluster: &TestCluster, voters: &[VoterIndex], write
 #[tokio::test(start_paused = true)]
 async fn payment_part_needs_an_unspent_funding_output_at_the_height_of_k_voters() {
     let (cluster, channel) = start_with_htlc().await;
-    let source = Source {
+    let incoming_htlc_id = IncomingHtlcId {
         slot: channel.slot,
         htlc_id: 0,
     };
@@ -209,7 +209,10 @@ async fn payment_part_needs_an_unspent_funding_output_at_the_height_of_k_voters(
             });
         }
         sleep(Duration::from_secs(1)).await;
-        let error = channel.client.accept_payment_part(source).unwrap_err();
+        let error = channel
+            .client
+            .accept_payment_part(incoming_htlc_id)
+            .unwrap_err();
         assert!(error.to_string().contains(expected_text), "{error}");
     }
 }
@@ -218,10 +221,13 @@ async fn payment_part_needs_an_unspent_funding_output_at_the_height_of_k_voters(
 async fn revocable_htlc_is_no_payment_part() {
     let (_cluster, _, channel) = start_with_channel(2).await;
     hold_htlc(&channel, 100).await;
-    let source = Source {
+    let incoming_htlc_id = IncomingHtlcId {
         slot: channel.slot,
         htlc_id: 0,
     };
-    let error = channel.client.accept_payment_part(source).unwrap_err();
+    let error = channel
+        .client
+        .accept_payment_part(incoming_htlc_id)
+        .unwrap_err();
     assert!(error.to_string().contains("revocable id 0"), "{error}");
 }

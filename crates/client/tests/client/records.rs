@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use lnquorum_crypto::TermPoints;
 use lnquorum_protocol::{
-    Act, Attested, Certificate, CoordinatorSignature, MAX_STEP_BYTES, Operation, PointEvidence,
-    REPORT_SLOT_COUNT, Refusal, Report, Request, Response, Settings, SignedStep, Slot, SlotReport,
-    Step, StepHeader, StoredRecord, TermStatement, Transition, Vote, VoteRecord,
+    AdminOperation, Attested, Certificate, CoordinatorSignature, MAX_STEP_BYTES, Operation,
+    PointEvidence, REPORT_SLOT_COUNT, Refusal, Report, Request, Response, Settings, SignedStep,
+    Slot, SlotReport, Step, StepHeader, StoredRecord, TermStatement, Transition, Vote, VoteRecord,
     count_encoded_bytes, hash_operations,
 };
 use parking_lot::Mutex;
@@ -72,7 +72,7 @@ async fn records_are_listed_despite_an_expired_amendment_and_two_silent_voters()
         version: 1,
         ..cluster.cluster.manifest().settings.clone()
     };
-    let approval = cluster.approve_act_until(Act::Amend(settings), NOW_S);
+    let approval = cluster.approve_admin_operation_until(AdminOperation::Amend(settings), NOW_S);
     cluster.submit_approval_at(2, &approval, NOW_S - 1);
     (0..2).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
     let records = cluster
@@ -86,7 +86,7 @@ async fn records_are_listed_despite_an_expired_amendment_and_two_silent_voters()
 
 /// Returns the report of a step that the node has signed for the unused `slot`.
 fn build_pending_report(channel: &TestChannel, cluster: &TestCluster, slot: Slot) -> SlotReport {
-    let operations = vec![Operation::RaiseTicketFloor(0)];
+    let operations = vec![Operation::RaiseOfferIdFloor(0)];
     let header = StepHeader {
         slot,
         operations: hash_operations(&operations),

@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use lnquorum_client::{ClientError, LogError, LogWrite, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, ChargeSubject, CoordinatorSignature, Operation, PAYMENT_SLOT, Response, Settings,
-    SignedStep, SlotState, Step, StoredRecord, Update, VoteRecord, hash_operations,
+    AdminOperation, ChargeSubject, CoordinatorSignature, Operation, PAYMENT_SLOT, Response,
+    Settings, SignedStep, SlotState, Step, StoredRecord, Update, VoteRecord, hash_operations,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -42,7 +42,7 @@ async fn crash_during_step(
 }
 
 #[tokio::test(start_paused = true)]
-async fn logged_step_is_finished_after_a_crash_with_its_note() {
+async fn logged_step_is_finished_after_a_crash_with_its_step_metadata() {
     for voter_count in [0, 2, 7] {
         let (cluster, log, channel) = start_with_channel(2).await;
         let sequence = channel.get_state().sequence + 1;
@@ -52,12 +52,16 @@ async fn logged_step_is_finished_after_a_crash_with_its_note() {
             ..channel
         };
         let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
-        let note = resumed.note.unwrap();
+        let step_metadata = resumed.step_metadata.unwrap();
         assert_eq!(
-            (resumed.state.sequence, note.sequence, note.is_current),
+            (
+                resumed.state.sequence,
+                step_metadata.sequence,
+                step_metadata.is_current
+            ),
             (sequence, sequence, true)
         );
-        assert_eq!(note.bytes, [sequence as u8]);
+        assert_eq!(step_metadata.bytes, [sequence as u8]);
         // The signature proof was never made, so the client signs the commitment again.
         channel.store_secret_and_hold().await;
         channel.revoke_local().await.unwrap();
@@ -143,7 +147,7 @@ async fn store_pending_step(cluster: &TestCluster, log: &MemoryLog, step: Step, 
         cluster.lock_host(voter).disk.extend([record.encode()]);
         cluster.crash_voter(voter, true);
     }
-    // The key of a step, and the variant `StepV2` with an empty note.
+    // The key of a step, and the variant `StepV2` with empty step metadata.
     let key = [&[1], &header.slot.to_be_bytes()[..]].concat();
     let record = (4u8, step, Vec::<u8>::new());
     let write = (
@@ -207,7 +211,7 @@ impl StepLog for RecordingLog {
 
 #[tokio::test(start_paused = true)]
 async fn step_with_an_invalid_peer_signature_is_not_proposed_after_a_crash() {
-    // The first commit has the step, and the second one restores the previous note.
+    // The first commit has the step, and the second one restores the previous step metadata.
     for commit_index in [0, 1] {
         let cluster = TestCluster::new(2);
         let log = Arc::new(RecordingLog(Arc::default(), Mutex::default()));
@@ -218,7 +222,7 @@ async fn step_with_an_invalid_peer_signature_is_not_proposed_after_a_crash() {
         let channel = TestChannel::open(&cluster, &client).await;
         sleep(Duration::from_secs(2)).await;
         let (state, mut hold) = (channel.get_state(), channel.build_hold());
-        if let Operation::HoldLocal { signatures, .. } = &mut hold {
+        if let Operation::StoreLocalCommitment { signatures, .. } = &mut hold {
             Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
         }
         log.1.lock().clear();
@@ -232,7 +236,7 @@ async fn step_with_an_invalid_peer_signature_is_not_proposed_after_a_crash() {
         };
         let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
         assert_eq!(resumed.state, state);
-        assert_eq!(resumed.note.unwrap().is_current, commit_index == 1);
+        assert_eq!(resumed.step_metadata.unwrap().is_current, commit_index == 1);
         channel.run_update().await;
     }
 }
@@ -259,7 +263,9 @@ async fn old_or_empty_log_is_completed_from_the_voters() {
         let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
         assert_eq!(resumed.state.sequence, sequence);
         assert_eq!(
-            resumed.note.map(|note| note.is_current),
+            resumed
+                .step_metadata
+                .map(|step_metadata| step_metadata.is_current),
             (!is_empty).then_some(false)
         );
         assert_eq!(
@@ -283,7 +289,7 @@ async fn new_node_key_finishes_the_pending_step() {
         ..Settings::clone(&watchtower.get_settings())
     };
     watchtower
-        .submit_approval(cluster.approve_act(Act::Amend(settings)))
+        .submit_approval(cluster.approve_admin_operation(AdminOperation::Amend(settings)))
         .await
         .unwrap();
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_protocol::{Act, Response, Settings};
+use lnquorum_protocol::{AdminOperation, Response, Settings};
 use tokio::time::{sleep, timeout};
 
 use crate::channel::{TestChannel, build_offer, start_with_channel};
@@ -16,7 +16,7 @@ fn suspend_cluster(cluster: &TestCluster) {
         suspended: true,
         ..cluster.cluster.manifest().settings.clone()
     };
-    let approval = cluster.approve_act(Act::Amend(settings));
+    let approval = cluster.approve_admin_operation(AdminOperation::Amend(settings));
     (0..7).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
 }
 

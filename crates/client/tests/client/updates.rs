@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use lnquorum_client::{Action, ClientError};
 use lnquorum_protocol::{
-    Act, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, Refusal, RemoteSecret, Rule,
-    SecretClaim, Settings, Verdict,
+    AdminOperation, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, Refusal, RemoteSecret,
+    Rule, SecretClaim, Settings, Verdict,
 };
 
 use crate::channel::{
@@ -51,7 +51,7 @@ async fn commitment_with_more_htlcs_than_pooled_nonces_is_signed() {
     channel
         .sign_remote(
             (0..100)
-                .map(|ticket| build_offer(ticket, HEIGHT + 100))
+                .map(|offer_id| build_offer(offer_id, HEIGHT + 100))
                 .collect(),
         )
         .await
@@ -73,7 +73,7 @@ async fn commitment_with_more_htlcs_than_pooled_nonces_is_signed() {
 async fn rejected_step_changes_nothing() {
     let (_cluster, _, channel) = start_with_channel(2).await;
     let before = channel.get_state();
-    let Operation::HoldLocal {
+    let Operation::StoreLocalCommitment {
         number,
         updates,
         mut signatures,
@@ -84,7 +84,7 @@ async fn rejected_step_changes_nothing() {
     Arc::make_mut(&mut signatures).partial_signature.0[31] ^= 1;
     let error = channel
         .submit(
-            vec![Operation::HoldLocal {
+            vec![Operation::StoreLocalCommitment {
                 number,
                 updates,
                 signatures,
@@ -111,7 +111,7 @@ async fn rejected_step_changes_nothing() {
 #[tokio::test(start_paused = true)]
 async fn invalid_htlc_signature_is_named_in_every_batch() {
     let (_cluster, _, channel) = start_with_channel(2).await;
-    let offers = (0..65).map(|ticket| build_offer(ticket, HEIGHT + 100));
+    let offers = (0..65).map(|offer_id| build_offer(offer_id, HEIGHT + 100));
     channel.sign_remote(offers.collect()).await.unwrap();
     let store = Operation::StoreRemoteSecret {
         number: 0,
@@ -122,7 +122,7 @@ async fn invalid_htlc_signature_is_named_in_every_batch() {
     let hold = channel.build_hold_after(std::slice::from_ref(&store));
     for index in [0, 31, 32, 63, 64] {
         let mut invalid_hold = hold.clone();
-        let Operation::HoldLocal { signatures, .. } = &mut invalid_hold else {
+        let Operation::StoreLocalCommitment { signatures, .. } = &mut invalid_hold else {
             unreachable!()
         };
         Arc::make_mut(signatures).htlc_signatures[index].0[63] ^= 1;
@@ -220,7 +220,7 @@ async fn amendment_reaches_the_node_and_a_voter_that_was_down() {
     };
     assert_eq!(
         watchtower
-            .submit_approval(cluster.approve_act(Act::Amend(settings)))
+            .submit_approval(cluster.approve_admin_operation(AdminOperation::Amend(settings)))
             .await,
         Ok(6)
     );
@@ -244,7 +244,7 @@ async fn charge_counts_until_a_day_after_its_validity() {
         let charge = Charge {
             subject: ChargeSubject::Payment {
                 slot: channel.slot,
-                ticket: 999,
+                offer_id: 999,
                 payment_hash: [2; 32],
             },
             amount_msat: 1000

@@ -23,11 +23,11 @@ async fn attach_standby(channel: &TestChannel) -> (HostLink, StepFollower) {
 }
 
 /// Certifies a step without an effect, and returns its duration.
-async fn submit_note(channel: &TestChannel, note: u8) -> Duration {
+async fn submit_step_metadata(channel: &TestChannel, step_metadata: u8) -> Duration {
     let request = StepRequest {
         slot: channel.slot,
-        operations: vec![lnquorum_protocol::Operation::RaiseTicketFloor(0)],
-        note: vec![note],
+        operations: vec![lnquorum_protocol::Operation::RaiseOfferIdFloor(0)],
+        step_metadata: vec![step_metadata],
         peer_nonce: None,
     };
     let (result, duration) = measure(channel.client.submit(request)).await;
@@ -36,15 +36,18 @@ async fn submit_note(channel: &TestChannel, note: u8) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn successor_has_the_notes_the_points_and_the_pool_without_asking_a_device() {
+async fn successor_has_the_step_metadata_the_points_and_the_pool_without_asking_a_device() {
     let (cluster, _, channel) = start_with_channel(2).await;
     let (slot, client) = (channel.slot, &channel.client);
-    client.update_annotation(slot, |_| vec![1]).await.unwrap();
+    client
+        .update_channel_metadata(slot, |_| vec![1])
+        .await
+        .unwrap();
     let (_link, follower) = attach_standby(&channel).await;
     for _ in 0..5 {
         channel.run_update().await;
     }
-    submit_note(&channel, 7).await;
+    submit_step_metadata(&channel, 7).await;
     sleep(Duration::from_secs(2)).await;
     let state = channel.get_state();
     client.shut_down().await;
@@ -59,8 +62,8 @@ async fn successor_has_the_notes_the_points_and_the_pool_without_asking_a_device
     let client = cluster.start_client(options).await;
     // No voter has answered yet.
     assert_eq!(client.get_state(slot), Some(state));
-    assert_eq!(client.get_logged_note(slot), Some(vec![7]));
-    assert_eq!(client.get_annotation(slot), Some(vec![1]));
+    assert_eq!(client.get_logged_step_metadata(slot), Some(vec![7]));
+    assert_eq!(client.get_channel_metadata(slot), Some(vec![1]));
     let (revocation, duration) = measure(client.prepare_revocation(slot)).await;
     assert_eq!((revocation.is_ok(), duration), (true, Duration::ZERO));
     wait_until(|| client.is_available()).await;
@@ -71,21 +74,33 @@ async fn successor_has_the_notes_the_points_and_the_pool_without_asking_a_device
 #[tokio::test(start_paused = true)]
 async fn step_waits_only_for_the_previous_one_and_a_late_standby_is_detached_once() {
     let (_cluster, _, channel) = start_with_channel(2).await;
-    submit_note(&channel, 1).await;
-    let lone_duration = submit_note(&channel, 2).await;
+    submit_step_metadata(&channel, 1).await;
+    let lone_duration = submit_step_metadata(&channel, 2).await;
     let (link, follower) = attach_standby(&channel).await;
-    assert_eq!(submit_note(&channel, 3).await, lone_duration);
+    assert_eq!(submit_step_metadata(&channel, 3).await, lone_duration);
 
     link.set_reachable(false);
-    assert_eq!(submit_note(&channel, 4).await, lone_duration);
+    assert_eq!(submit_step_metadata(&channel, 4).await, lone_duration);
     let timeout = Duration::from_millis(250);
-    assert_eq!(submit_note(&channel, 5).await, lone_duration + timeout);
-    for note in 6..=9 {
-        assert_eq!(submit_note(&channel, note).await, lone_duration);
+    assert_eq!(
+        submit_step_metadata(&channel, 5).await,
+        lone_duration + timeout
+    );
+    for step_metadata in 6..=9 {
+        assert_eq!(
+            submit_step_metadata(&channel, step_metadata).await,
+            lone_duration
+        );
     }
     sleep(Duration::from_secs(20)).await;
     assert!(!*follower.subscribe_attachment().borrow());
     link.set_reachable(true);
     wait_until(|| *follower.subscribe_attachment().borrow()).await;
-    assert!(follower.list_notes().await.unwrap().contains(&vec![9]));
+    assert!(
+        follower
+            .list_step_metadata()
+            .await
+            .unwrap()
+            .contains(&vec![9])
+    );
 }

@@ -53,14 +53,14 @@ impl Query {
             }
             Self::Balance(args) => {
                 let operator = Operator::load(&args.dir)?;
-                let follower = follow_wallet(operator.cluster(), operator.ledger()).await?;
+                let chain_tracker = follow_wallet(operator.cluster(), operator.ledger()).await?;
                 let accounts: &[Account] = match args.fee_reserve {
                     true => &Account::RESERVE,
                     false => &[Account::Wallet],
                 };
                 let balance_sat: u64 = (accounts.iter())
                     .map(|&account| {
-                        follower.get_balance_sat(operator.cluster().get_script(account))
+                        chain_tracker.get_balance_sat(operator.cluster().get_script(account))
                     })
                     .sum();
                 println!("{balance_sat}");
@@ -73,8 +73,8 @@ impl Query {
 
 async fn print_outputs(directory: &Path, is_json: bool) -> anyhow::Result<()> {
     let operator = Operator::load(directory)?;
-    let follower = follow_wallet(operator.cluster(), operator.ledger()).await?;
-    let outputs = follower
+    let chain_tracker = follow_wallet(operator.cluster(), operator.ledger()).await?;
+    let outputs = chain_tracker
         .list_account_outputs(operator.cluster(), &Account::ALL)
         .await?;
     let get_name = |account| match account {

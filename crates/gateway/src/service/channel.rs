@@ -46,7 +46,7 @@ impl Service {
             is_ledger_stale,
             ..format_channel(&state, channel)?
         };
-        if let Some(spend) = self.follower.get_spend(&outpoint).into_found() {
+        if let Some(spend) = self.chain_tracker.get_spend(&outpoint).into_found() {
             description.closing_transaction = consensus::serialize(&*spend.transaction);
             description.closing_depth = spend.depth;
         }
@@ -96,9 +96,9 @@ impl Service {
     /// Returns whether the view includes the ledger's tip and the wallet within [`LEDGER_TIMEOUT`].
     pub(super) async fn wait_for_ledger(&self) -> bool {
         let synchronization = tokio::time::timeout(LEDGER_TIMEOUT, async {
-            self.follower.wait_until_current().await;
+            self.chain_tracker.wait_until_current().await;
             (self
-                .follower
+                .chain_tracker
                 .wait_for_progress(|progress| progress.is_wallet_known))
             .await
         });
@@ -108,7 +108,7 @@ impl Service {
     /// Tells whether the view has the height that K voters report. A lagging bitcoind reports its own
     /// tip as the ledger's.
     pub(super) fn has_voters_height(&self) -> bool {
-        self.follower.get_height() >= self.client.get_confirmed_height()
+        self.chain_tracker.get_height() >= self.client.get_confirmed_height()
     }
 
     /// [`Self::wait_for_outpoints`] for the funding outputs of `slots`.
@@ -123,24 +123,24 @@ impl Service {
 
     /// Returns whether the view includes the ledger's tip and `outpoints` within [`LEDGER_TIMEOUT`].
     async fn wait_for_outpoints(&self, outpoints: &[OutPoint]) -> bool {
-        let synchronization = self.follower.wait_for_outpoints(outpoints);
+        let synchronization = self.chain_tracker.wait_for_outpoints(outpoints);
         (tokio::time::timeout(LEDGER_TIMEOUT, synchronization).await).is_ok()
     }
 
     fn is_funding_spent(&self, slot: Slot) -> bool {
         let outpoint = (self.client.get_state(slot))
             .and_then(|state| Some(state.channel.as_ref()?.parameters().funding_outpoint));
-        outpoint.is_some_and(|outpoint| self.follower.get_spend(&outpoint).is_found())
+        outpoint.is_some_and(|outpoint| self.chain_tracker.get_spend(&outpoint).is_found())
     }
 
     /// Returns whether the view is current for the funding `outpoint`.
     pub(super) async fn look_up_outpoint(&self, outpoint: OutPoint) -> bool {
-        let follower = &self.follower;
-        follower.watch_outpoint(outpoint);
+        let chain_tracker = &self.chain_tracker;
+        chain_tracker.watch_outpoint(outpoint);
         let is_known = || {
-            follower.get_height().is_some()
-                && (follower.get_unspent_output(&outpoint).is_found()
-                    || follower.get_spend(&outpoint).is_found())
+            chain_tracker.get_height().is_some()
+                && (chain_tracker.get_unspent_output(&outpoint).is_found()
+                    || chain_tracker.get_spend(&outpoint).is_found())
         };
         if is_known() && self.has_voters_height() {
             return true;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_client::{Action, ClientError, Origin};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{
-    Channel, HtlcPreimage, LocalCommitment, LocalUpdate, Operation, PeerSignatures, Phase,
-    RemoteSecret, RemoteUpdate, Rule, SecretClaim, Ticket, Update, Verdict,
+    Channel, HtlcPreimage, LocalCommitment, LocalUpdate, OfferId, Operation, PeerSignatures, Phase,
+    RemoteSecret, RemoteUpdate, Rule, SecretClaim, Update, Verdict,
 };
 
 use super::Service;
@@ -40,7 +40,7 @@ pub(super) struct PeerCommitment {
     number: u64,
     updates: Vec<LocalUpdate>,
     /// Sorted.
-    dropped_tickets: Vec<Ticket>,
+    dropped_offer_ids: Vec<OfferId>,
     pub peer_nonce: PublicNonce,
 }
 
@@ -90,7 +90,7 @@ impl HolderCommitment {
         })
     }
 
-    /// Adds `HoldLocal` to `step`, unless this is a replay.
+    /// Adds `StoreLocalCommitment` to `step`, unless this is a replay.
     pub fn plan(self, slot: &LockedSlot<'_>, step: &mut PlannedStep) -> CallResult<()> {
         let Self {
             number,
@@ -124,7 +124,7 @@ impl HolderCommitment {
             "ActivateChannel or RevokeHolderCommitment before the next commitment",
             "no such call",
         )?;
-        step.operations.push(Operation::HoldLocal {
+        step.operations.push(Operation::StoreLocalCommitment {
             number,
             updates,
             signatures,
@@ -135,12 +135,12 @@ impl HolderCommitment {
 
 impl PeerCommitment {
     pub fn parse(request: &proto::SignCounterpartyCommitmentRequest) -> CallResult<Self> {
-        let mut dropped_tickets = request.dropped_tickets.clone();
-        dropped_tickets.sort_unstable();
+        let mut dropped_offer_ids = request.dropped_tickets.clone();
+        dropped_offer_ids.sort_unstable();
         Ok(Self {
             number: request.commitment_number,
             updates: parse_local_updates(&request.updates)?,
-            dropped_tickets,
+            dropped_offer_ids,
             peer_nonce: parse_nonce("counterparty_nonce", &request.counterparty_nonce)?,
         })
     }
@@ -227,20 +227,20 @@ impl Service {
         let PeerCommitment {
             number,
             updates,
-            dropped_tickets,
+            dropped_offer_ids,
             ..
         } = commitment;
         let (channel, sorted_updates) = (slot.get_channel()?, sort_updates(&updates));
         let call = Call::new(
             CallKind::Signing,
-            &(number, &sorted_updates, &dropped_tickets),
+            &(number, &sorted_updates, &dropped_offer_ids),
         );
         step.calls.push(call);
-        let is_in_state = || match dropped_tickets.is_empty() {
+        let is_in_state = || match dropped_offer_ids.is_empty() {
             true => has_local_updates(channel, &sorted_updates),
             false => {
                 !slot.has_call_kind(call)
-                    && has_replacement(channel, &dropped_tickets, &sorted_updates)
+                    && has_replacement(channel, &dropped_offer_ids, &sorted_updates)
             }
         };
         if channel.next_remote_number.checked_sub(1) == Some(number)
@@ -253,7 +253,7 @@ impl Service {
             let error = ClientError::Closing;
             return Err(CallError::from_action(&error, error.get_action()));
         }
-        let dropped_htlc_ids = find_htlc_ids(channel, &dropped_tickets)?;
+        let dropped_htlc_ids = find_htlc_ids(channel, &dropped_offer_ids)?;
         if number == channel.next_remote_number
             && channel.is_awaiting_revocation()
             && !stores_secret
@@ -326,16 +326,16 @@ impl Service {
     }
 }
 
-/// Returns the ids of the offered HTLCs with `tickets`.
-fn find_htlc_ids(channel: &Channel, tickets: &[Ticket]) -> CallResult<Vec<u64>> {
-    let find_id = |&ticket: &Ticket| {
+/// Returns the ids of the offered HTLCs with `offer_ids`.
+fn find_htlc_ids(channel: &Channel, offer_ids: &[OfferId]) -> CallResult<Vec<u64>> {
+    let find_id = |&offer_id: &OfferId| {
         let mut htlcs = channel.htlcs.iter();
-        let live = htlcs.find(|live| live.get_backing().is_some_and(|(used, _)| used == ticket));
+        let live = htlcs.find(|live| live.get_backing().is_some_and(|(used, _)| used == offer_id));
         let live = live.ok_or_else(|| {
-            let actual = format_args!("ticket {ticket}");
+            let actual = format_args!("ticket {offer_id}");
             Rule::CommitmentOrder.build_violation("offered HTLCs in dropped_tickets", actual)
         })?;
         Ok(live.htlc.id)
     };
-    tickets.iter().map(find_id).collect()
+    offer_ids.iter().map(find_id).collect()
 }

@@ -127,13 +127,13 @@ fn format_event(event: &OnChainEvent, cursor: Vec<u8>) -> proto::Event {
         }
         OnChainEvent::HtlcFulfilled {
             slot,
-            ticket,
+            offer_id,
             backing,
             preimage,
             is_uncertain,
         } => {
             let fulfilled = proto::HtlcFulfilled {
-                backing: Some(format_backing((ticket, backing))),
+                backing: Some(format_backing((offer_id, backing))),
                 preimage: preimage.into(),
                 is_uncertain,
             };
@@ -141,12 +141,12 @@ fn format_event(event: &OnChainEvent, cursor: Vec<u8>) -> proto::Event {
         }
         OnChainEvent::HtlcFailed {
             slot,
-            ticket,
+            offer_id,
             backing,
             evidence,
         } => {
             let failed = proto::HtlcFailed {
-                backing: Some(format_backing((ticket, backing))),
+                backing: Some(format_backing((offer_id, backing))),
                 evidence: Some(format_evidence(evidence)),
             };
             (slot, Kind::HtlcFailed(failed))

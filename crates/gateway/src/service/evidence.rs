@@ -35,7 +35,7 @@ impl Service {
             };
             let error = ClientError::Rejected(missing.into());
             // A view that has changed since its check, as in a reorganization, is checked again.
-            let earlier_tip = std::mem::replace(&mut tip, self.follower.get_tip());
+            let earlier_tip = std::mem::replace(&mut tip, self.chain_tracker.get_tip());
             if refreshed.contains(&missing) && (missing != Missing::Ledger || earlier_tip == tip) {
                 return Err(CallError::from_action(&error, Action::DropUpdate));
             }
@@ -122,12 +122,15 @@ fn build_pending_error(slot: Slot) -> ClientError {
 /// Returns the slot whose close can be the evidence for `operation` on `channel`.
 pub(super) fn find_linked_slot(channel: &Channel, operation: &Operation) -> Option<Slot> {
     match *operation {
-        Operation::UnrouteHtlc { htlc_id, .. } => {
-            Some(channel.find_htlc(Side::Remote, htlc_id)?.get_route()?.slot)
-        }
-        Operation::ForgetPreimage { ticket, .. } => (channel.tickets.fulfilled.iter())
-            .find(|fulfillment| fulfillment.ticket == ticket)
-            .map(|fulfillment| fulfillment.source.slot),
+        Operation::UnrouteHtlc { htlc_id, .. } => Some(
+            channel
+                .find_htlc(Side::Remote, htlc_id)?
+                .get_circuit()?
+                .slot,
+        ),
+        Operation::ForgetPreimage { offer_id, .. } => (channel.offer_ids.fulfilled.iter())
+            .find(|fulfillment| fulfillment.offer_id == offer_id)
+            .map(|fulfillment| fulfillment.incoming_htlc_id.slot),
         _ => None,
     }
 }

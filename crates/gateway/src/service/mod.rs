@@ -3,6 +3,7 @@
 
 mod cancellation;
 mod channel;
+mod circuits;
 mod closing;
 mod commitments;
 mod events;
@@ -14,7 +15,6 @@ mod peer_rules;
 mod refusals;
 mod replay;
 mod resolver;
-mod routes;
 mod slot;
 mod update;
 mod wallet;
@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::{Client, ClientError, PaymentReceiver};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_onchain::{OnChain, OnChainConfig, OnChainEvent};
 use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
@@ -46,7 +46,7 @@ const START_TIMEOUT: Duration = Duration::from_millis(750);
 
 pub(crate) struct Service {
     client: Client,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     pub(crate) onchain: OnChain,
     event_log: EventLog,
     /// Cancelled once the client has recovered, and the resolver has its states.
@@ -60,17 +60,21 @@ pub(crate) struct Service {
 
 impl Service {
     /// Also returns the argument of [`Self::start`]. Until that returns, calls get `UNAVAILABLE`.
-    pub fn new(client: Client, follower: Follower) -> (Self, mpsc::Receiver<OnChainEvent>) {
+    pub fn new(
+        client: Client,
+        chain_tracker: ChainTracker,
+    ) -> (Self, mpsc::Receiver<OnChainEvent>) {
         let config = OnChainConfig {
             reports_spends: true,
             ..OnChainConfig::for_node()
         };
-        let (onchain, events) = OnChain::start(Arc::new(client.clone()), follower.clone(), config);
+        let (onchain, events) =
+            OnChain::start(Arc::new(client.clone()), chain_tracker.clone(), config);
         let service = Self {
             event_log: EventLog::new(&client),
             receiver: Arc::new(PaymentReceiver::new(client.clone())),
             client,
-            follower,
+            chain_tracker,
             onchain,
             started: CancellationToken::new(),
             slots: Mutex::default(),

@@ -149,9 +149,13 @@ impl Service {
             )?;
         } else {
             if !request.is_funder {
-                self.follower.get_rpc().check_new_funding(outpoint).await?;
+                self.chain_tracker
+                    .get_rpc()
+                    .check_new_funding(outpoint)
+                    .await?;
             }
-            let height = (self.follower.get_height()).ok_or(Refusal::NotYet(Missing::Ledger))?;
+            let height =
+                (self.chain_tracker.get_height()).ok_or(Refusal::NotYet(Missing::Ledger))?;
             let operation = Operation::Open(Box::new(Opening {
                 open_height: self.client.select_open_height(height),
                 ..opening
@@ -160,7 +164,7 @@ impl Service {
             slot.submit_step(vec![operation], None, Origin::OwnUpdate)
                 .await?;
         }
-        self.follower.watch_outpoint(outpoint);
+        self.chain_tracker.watch_outpoint(outpoint);
         self.remove_reservation(request.slot);
         slot.describe_channel().await
     }

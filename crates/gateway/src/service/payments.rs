@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_client::{Action, ClientError, PaymentVerdict};
-use lnquorum_protocol::{LocalUpdate, PartStatus, Refusal, Rule, Slot, Source, Update};
+use lnquorum_protocol::{IncomingHtlcId, LocalUpdate, PartStatus, Refusal, Rule, Slot, Update};
 use tokio::time::timeout;
 
 use super::Service;
@@ -11,7 +11,7 @@ use crate::error::{CallError, CallResult};
 use crate::parse::parse_bytes;
 use crate::proto;
 
-/// How long a failure waits for the step on slot 0 that tells whether a receipt lists its HTLC.
+/// How long a failure waits for the step on slot 0 that tells whether an inbound payment record lists its HTLC.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Service {
@@ -20,14 +20,17 @@ impl Service {
         request: proto::SettlePaymentRequest,
     ) -> CallResult<proto::SettlePaymentResponse> {
         let preimage = parse_bytes("preimage", &request.preimage)?;
-        let parts = Vec::from_iter(request.parts.iter().map(|part| Source {
+        let parts = Vec::from_iter(request.parts.iter().map(|part| IncomingHtlcId {
             slot: part.slot,
             htlc_id: part.htlc_id,
         }));
         for part in &parts {
             self.read_channel_state(part.slot).await?;
         }
-        for part in parts.iter().take(lnquorum_protocol::MAX_RECEIPT_PART_COUNT) {
+        for part in parts
+            .iter()
+            .take(lnquorum_protocol::MAX_INBOUND_PAYMENT_PART_COUNT)
+        {
             if self.client.plan_ownership_step(part.slot).is_some() {
                 self.client.spawn_ownership_step(part.slot);
             }
@@ -47,14 +50,14 @@ impl Service {
         }
     }
 
-    /// Requires that no receipt holds an HTLC of `slot` that `updates` fail. No later receipt lists them.
+    /// Requires that no inbound payment record holds an HTLC of `slot` that `updates` fail. No later inbound payment record lists them.
     pub(super) async fn check_failures(
         &self,
         slot: Slot,
         updates: &[LocalUpdate],
     ) -> CallResult<()> {
         let parts = Vec::from_iter(updates.iter().filter_map(|update| match *update {
-            Update::Fail { htlc_id } => Some(Source { slot, htlc_id }),
+            Update::Fail { htlc_id } => Some(IncomingHtlcId { slot, htlc_id }),
             _ => None,
         }));
         let is_undecided = |status| matches!(status, PartStatus::Inherited | PartStatus::Proposed);
@@ -80,11 +83,11 @@ impl Service {
         request: proto::RequestAllowanceRequest,
     ) -> CallResult<proto::RequestAllowanceResponse> {
         let proto::RequestAllowanceRequest { slot, htlc_id } = request;
-        let source = Source { slot, htlc_id };
-        match self.try_accept_part(source).await? {
+        let incoming_htlc_id = IncomingHtlcId { slot, htlc_id };
+        match self.try_accept_part(incoming_htlc_id).await? {
             Err(ClientError::Rejected(Refusal::NotYet(_))) => {
-                self.client.wait_for_allowances(&[source]).await;
-                self.try_accept_part(source).await??
+                self.client.wait_for_allowances(&[incoming_htlc_id]).await;
+                self.try_accept_part(incoming_htlc_id).await??
             }
             result => result?,
         }
@@ -92,8 +95,11 @@ impl Service {
     }
 
     /// Returns the client's decision on the slot's latest state. It holds the slot's lock only for that.
-    async fn try_accept_part(&self, source: Source) -> CallResult<Result<(), ClientError>> {
-        let slot = source.slot;
+    async fn try_accept_part(
+        &self,
+        incoming_htlc_id: IncomingHtlcId,
+    ) -> CallResult<Result<(), ClientError>> {
+        let slot = incoming_htlc_id.slot;
         self.read_channel_state(slot).await?;
         // A signed commitment may lack the HTLC, and its close can block the slot's lock for good.
         let check_open = || {
@@ -114,6 +120,6 @@ impl Service {
         )
         .0?;
         check_open()?;
-        Ok(self.client.accept_payment_part(source))
+        Ok(self.client.accept_payment_part(incoming_htlc_id))
     }
 }

@@ -14,24 +14,24 @@ impl Service {
         updates: &[LocalUpdate],
     ) -> CallResult<()> {
         updates.iter().try_for_each(|update| {
-            let (ticket, backing) = match *update {
+            let (offer_id, backing) = match *update {
                 Update::Add { funding, .. } => Some(funding).unzip(),
                 _ => (None, None),
             };
             check_update_after_shutdown(channel, update)
-                .and_then(|()| self.check_source(backing))
-                .map_err(|violation| CallError::from(violation).with_ticket(ticket))
+                .and_then(|()| self.check_incoming_htlc(backing))
+                .map_err(|violation| CallError::from(violation).with_offer_id(offer_id))
         })
     }
 
-    fn check_source(&self, backing: Option<Backing>) -> Result<(), Violation> {
-        let Some(Backing::Forward(source)) = backing else {
+    fn check_incoming_htlc(&self, backing: Option<Backing>) -> Result<(), Violation> {
+        let Some(Backing::Forward(incoming_htlc_id)) = backing else {
             return Ok(());
         };
         Rule::ForwardBacking.require(
-            !self.client.has_close_request(source.slot),
+            !self.client.has_close_request(incoming_htlc_id.slot),
             "an open incoming channel",
-            format_args!("a force close of slot {}", source.slot),
+            format_args!("a force close of slot {}", incoming_htlc_id.slot),
         )
     }
 }

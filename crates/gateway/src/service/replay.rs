@@ -1,6 +1,6 @@
 //! Tells a replay from a call with other arguments.
 //!
-//! A step's note has the digest of the last call of each kind. With an empty or old log there is
+//! A step's metadata has the digest of the last call of each kind. With an empty or old log there is
 //! none, and a call is a replay only while the certified state still shows the effect of all its
 //! arguments.
 
@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{CommitmentContent, Side};
-use lnquorum_client::Note;
+use lnquorum_client::StepMetadata;
 use lnquorum_crypto::{Digest, Point, hash_tagged};
 use lnquorum_protocol::{
-    Channel, LiveHtlc, LocalUpdate, Opening, Outcome, RemoteUpdate, SlotState, Stage, Ticket,
+    Channel, LiveHtlc, LocalUpdate, OfferId, Opening, Outcome, RemoteUpdate, SlotState, Stage,
     Update,
 };
 
-/// The first byte of the gateway's notes. Those of the reference node start with a lower one.
-const NOTE_VERSION: u8 = 0x81;
+/// The first byte of the gateway's step metadata. That of the reference node starts with a lower one.
+const STEP_METADATA_VERSION: u8 = 0x81;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum CallKind {
@@ -55,14 +55,19 @@ impl Call {
 }
 
 impl CallLog {
-    /// A note that is not current may belong to a step that failed, or lack later calls.
-    pub fn from_note(note: Option<Note>) -> Self {
-        let decode = |note: Note| borsh::from_slice(note.bytes.strip_prefix(&[NOTE_VERSION])?).ok();
-        (note.filter(|note| note.is_current).and_then(decode)).unwrap_or_default()
+    /// Step metadata that is not current may belong to a step that failed, or lack later calls.
+    pub fn from_step_metadata(step_metadata: Option<StepMetadata>) -> Self {
+        let decode = |step_metadata: StepMetadata| {
+            borsh::from_slice(step_metadata.bytes.strip_prefix(&[STEP_METADATA_VERSION])?).ok()
+        };
+        (step_metadata
+            .filter(|step_metadata| step_metadata.is_current)
+            .and_then(decode))
+        .unwrap_or_default()
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(NOTE_VERSION, self)).expect("writing to a vector cannot fail")
+        borsh::to_vec(&(STEP_METADATA_VERSION, self)).expect("writing to a vector cannot fail")
     }
 
     pub fn contains(&self, call: Call) -> bool {
@@ -153,21 +158,21 @@ pub(super) fn matches_held_commitment(
 }
 
 /// Tells whether the state shows that the peer's newest commitment has `updates`, and replaces a
-/// version with `dropped_tickets`.
+/// version with `dropped_offer_ids`.
 pub(super) fn has_replacement(
     channel: &Channel,
-    dropped_tickets: &[Ticket],
+    dropped_offer_ids: &[OfferId],
     updates: &[LocalUpdate],
 ) -> bool {
-    let is_dropped = |&ticket: &Ticket| {
+    let is_dropped = |&offer_id: &OfferId| {
         channel.replaced_htlcs.iter().any(|live| {
-            live.get_backing().is_some_and(|(used, _)| used == ticket)
+            live.get_backing().is_some_and(|(used, _)| used == offer_id)
                 && live.first_remote_number == channel.next_remote_number.checked_sub(1)
         })
     };
     let recorded = list_local_updates(channel);
     channel.is_awaiting_revocation()
-        && dropped_tickets.iter().all(is_dropped)
+        && dropped_offer_ids.iter().all(is_dropped)
         && updates.iter().all(|update| recorded.contains(update))
 }
 

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClientError};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainEvent};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, HtlcPreimage, Slot, Source};
+use lnquorum_protocol::{Backing, HtlcPreimage, IncomingHtlcId, Slot};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,7 +20,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Stops the resolver when it is dropped, although open connections still have handles to it.
 struct Supervisor {
     client: Client,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     onchain: OnChain,
     event_log: EventLog,
 }
@@ -33,7 +33,7 @@ impl Service {
     ) -> AbortOnDropHandle<()> {
         let supervisor = Supervisor {
             client: self.client.clone(),
-            follower: self.follower.clone(),
+            chain_tracker: self.chain_tracker.clone(),
             onchain: self.onchain.clone(),
             event_log: self.event_log.clone(),
         };
@@ -73,10 +73,11 @@ impl Service {
     /// Gives `preimage` to the resolver. Its claim reveals it even if the call fails and is never
     /// repeated, so a background task repeats the record until the voters have it.
     fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
-        if let Some(source) = htlc_id.map(|htlc_id| Source { slot, htlc_id })
-            && !(self.onchain).has_preimage(source, compute_payment_hash(&preimage))
+        if let Some(incoming_htlc_id) = htlc_id.map(|htlc_id| IncomingHtlcId { slot, htlc_id })
+            && !(self.onchain).has_preimage(incoming_htlc_id, compute_payment_hash(&preimage))
         {
-            self.client.record_preimage_if_unsettled(source, preimage);
+            self.client
+                .record_preimage_if_unsettled(incoming_htlc_id, preimage);
         }
         self.onchain.add_preimage(slot, htlc_id, preimage);
     }
@@ -111,9 +112,9 @@ impl Supervisor {
 
     /// Loads the states at each new height, because a step continues after its call is cancelled.
     async fn follow_blocks(&self) {
-        let (mut changes, mut loaded_height) = (self.follower.subscribe_changes(), None);
+        let (mut changes, mut loaded_height) = (self.chain_tracker.subscribe_changes(), None);
         while changes.changed().await.is_ok() {
-            let height = self.follower.get_height();
+            let height = self.chain_tracker.get_height();
             if std::mem::replace(&mut loaded_height, height) != height {
                 self.load_states();
             }
@@ -123,15 +124,19 @@ impl Supervisor {
     async fn relay_events(&self, mut events: mpsc::Receiver<OnChainEvent>) {
         while let Some(event) = events.recv().await {
             if let OnChainEvent::HtlcFulfilled {
-                backing: Backing::Forward(source),
+                backing: Backing::Forward(incoming_htlc_id),
                 preimage,
                 ..
             } = event
             {
                 // The resolver may have found the preimage before it had the incoming channel.
-                self.onchain
-                    .add_preimage(source.slot, Some(source.htlc_id), preimage);
-                self.client.record_preimage_if_unsettled(source, preimage);
+                self.onchain.add_preimage(
+                    incoming_htlc_id.slot,
+                    Some(incoming_htlc_id.htlc_id),
+                    preimage,
+                );
+                self.client
+                    .record_preimage_if_unsettled(incoming_htlc_id, preimage);
             }
             self.event_log.append_event(event);
         }

@@ -57,7 +57,7 @@ impl Service {
         let resumed = locked.check_result(resumed.await, Origin::OwnUpdate)?;
         self.onchain.update_state(resumed.state.clone());
         locked.state = resumed.state;
-        locked.calls = CallLog::from_note(resumed.note);
+        locked.calls = CallLog::from_step_metadata(resumed.step_metadata);
         Ok(locked)
     }
 }
@@ -150,7 +150,7 @@ impl LockedSlot<'_> {
         let submission = self.client.submit(StepRequest {
             slot: self.state.slot,
             operations,
-            note: self.calls.encode(),
+            step_metadata: self.calls.encode(),
             peer_nonce,
         });
         let result = self.client.run_while_available(submission).await;

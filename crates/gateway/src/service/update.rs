@@ -9,8 +9,8 @@ use lnquorum_client::{
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Source,
-    Ticket, Transition, Update, Violation,
+    Backing, Channel, IncomingHtlcId, LiveHtlc, LocalUpdate, OfferId, Operation, Refusal, Rule,
+    Slot, SlotState, Transition, Update, Violation,
 };
 
 use super::Service;
@@ -48,7 +48,7 @@ pub(super) struct PlannedStep {
     pub operations: Vec<Operation>,
     pub calls: Vec<Call>,
     /// The HTLCs that the operations write off, each with the `amount_msat` to charge.
-    pub write_offs: Vec<(Source, u64)>,
+    pub write_offs: Vec<(IncomingHtlcId, u64)>,
 }
 
 #[derive(Default)]
@@ -112,12 +112,12 @@ impl Service {
         let mut linked_slots = Vec::new();
         if !parts.route_changes.is_empty() {
             own.write_offs = (self.list_write_offs(slot.state.slot, &parts.route_changes)).await?;
-            // The earlier parts can release tickets and reveal preimages.
+            // The earlier parts can release offer ids and reveal preimages.
             let transition = self.dry_run_steps(slot, &received, &own, &[]).await?;
             let state = transition.map_or(slot.state.clone(), |transition| transition.state);
             let channel = state.get_channel()?;
             let operations = self
-                .plan_route_changes(channel, &parts.route_changes)
+                .plan_circuit_changes(channel, &parts.route_changes)
                 .await?;
             linked_slots.extend(
                 (operations.iter()).filter_map(|operation| find_linked_slot(channel, operation)),
@@ -129,14 +129,14 @@ impl Service {
         }
         self.check_new_updates(slot.get_channel()?, own.list_new_updates())?;
         self.obtain_backing(slot, own.list_new_updates()).await?;
-        let new_tickets = own.list_new_tickets();
-        if !new_tickets.is_empty()
+        let new_offer_ids = own.list_new_offer_ids();
+        if !new_offer_ids.is_empty()
             || !linked_slots.is_empty()
             || self.needs_two_steps(&received, &own)
         {
             let transition = (self.dry_run_steps(slot, &received, &own, &linked_slots)).await?;
-            if let Some(transition) = transition.filter(|_| !new_tickets.is_empty()) {
-                self.check_offers(&transition.state, &new_tickets).await?;
+            if let Some(transition) = transition.filter(|_| !new_offer_ids.is_empty()) {
+                self.check_offers(&transition.state, &new_offer_ids).await?;
             }
         }
         (self.check_failures(slot.state.slot, own.list_new_updates())).await?;
@@ -163,7 +163,7 @@ impl Service {
         })
     }
 
-    /// Waits until each forward in `updates` is backed. An error names its ticket, which the caller can omit.
+    /// Waits until each forward in `updates` is backed. An error names its offer id, which the caller can omit.
     async fn obtain_backing(
         &self,
         slot: &mut LockedSlot<'_>,
@@ -171,24 +171,27 @@ impl Service {
     ) -> CallResult<()> {
         let forwards = updates.iter().filter_map(|update| match *update {
             Update::Add {
-                funding: (ticket, Backing::Forward(source)),
+                funding: (offer_id, Backing::Forward(incoming_htlc_id)),
                 ..
-            } => Some((source, ticket)),
+            } => Some((incoming_htlc_id, offer_id)),
             _ => None,
         });
-        let forwards = Vec::from_iter(
-            forwards.filter(|&(source, ticket)| !self.client.is_forward_backed(source, ticket)),
-        );
-        let obtain = async |&(source, ticket): &(Source, Ticket)| {
+        let forwards = Vec::from_iter(forwards.filter(|&(incoming_htlc_id, offer_id)| {
+            !self.client.is_forward_backed(incoming_htlc_id, offer_id)
+        }));
+        let obtain = async |&(incoming_htlc_id, offer_id): &(IncomingHtlcId, OfferId)| {
             let attempt = || {
-                (self.client)
-                    .run_while_available(self.client.obtain_forward_backing(source, ticket))
+                (self.client).run_while_available(
+                    self.client
+                        .obtain_forward_backing(incoming_htlc_id, offer_id),
+                )
             };
-            let height = self.follower.get_height();
+            let height = self.chain_tracker.get_height();
             match attempt().await {
                 // Only a current view may refuse, because a recent block can add fee outputs.
                 Err(ClientError::Rejected(_))
-                    if self.wait_for_ledger().await && self.follower.get_height() != height =>
+                    if self.wait_for_ledger().await
+                        && self.chain_tracker.get_height() != height =>
                 {
                     attempt().await
                 }
@@ -196,20 +199,21 @@ impl Service {
             }
         };
         let results = join_all(forwards.iter().map(obtain)).await;
-        for ((_, ticket), result) in forwards.into_iter().zip(results) {
+        for ((_, offer_id), result) in forwards.into_iter().zip(results) {
             if let Err(ClientError::Rejected(refusal @ Refusal::Policy(_))) = &result {
                 let reason = HtlcRefusal::from_rejection(refusal);
                 self.client.record_refused_forward(slot.state.slot, reason);
             }
             (slot.check_result(result, Origin::OwnUpdate))
-                .map_err(|error| error.with_ticket(Some(ticket)))?;
+                .map_err(|error| error.with_offer_id(Some(offer_id)))?;
         }
         Ok(())
     }
 
     /// Without merged steps, a hold must be certified before the revocation that it allows.
     fn needs_two_steps(&self, received: &PlannedStep, own: &PlannedStep) -> bool {
-        let is_hold = |operation: &Operation| matches!(operation, Operation::HoldLocal { .. });
+        let is_hold =
+            |operation: &Operation| matches!(operation, Operation::StoreLocalCommitment { .. });
         !self.client.cluster().allows_new_merged_steps()
             && received.operations.iter().any(is_hold)
             && matches!(own.operations.first(), Some(Operation::RevokeLocal { .. }))
@@ -294,21 +298,21 @@ impl Service {
     }
 
     /// Checks the funder's balance and makes the devices' sign checks on `state`, before its
-    /// commitment is recorded. An error names one of `new_tickets`, which the caller can omit.
-    async fn check_offers(&self, state: &SlotState, new_tickets: &[Ticket]) -> CallResult<()> {
+    /// commitment is recorded. An error names one of `new_offer_ids`, which the caller can omit.
+    async fn check_offers(&self, state: &SlotState, new_offer_ids: &[OfferId]) -> CallResult<()> {
         let channel = state.get_channel()?;
-        let build_error = |ticket: Option<Ticket>, violation: Violation| {
-            let ticket = ticket.filter(|ticket| new_tickets.contains(ticket));
-            CallError::from(violation).with_ticket(ticket.or(new_tickets.first().copied()))
+        let build_error = |offer_id: Option<OfferId>, violation: Violation| {
+            let offer_id = offer_id.filter(|offer_id| new_offer_ids.contains(offer_id));
+            CallError::from(violation).with_offer_id(offer_id.or(new_offer_ids.first().copied()))
         };
         let limits = &self.client.get_settings().limits;
-        // Where no probe fits the dust limit, this check would refuse every offer on an idle channel.
-        let check_probes = |()| match limits.compute_max_probe_count(channel) {
+        // Where no padding HTLC fits the dust limit, this check would refuse every offer on an idle channel.
+        let check_padding_htlcs = |()| match limits.compute_max_padding_htlc_count(channel) {
             0 => Ok(()),
             _ => check_replaceable(channel, limits),
         };
-        (check_new_offers(channel).and_then(check_probes))
-            .map_err(|(ticket, violation)| build_error(Some(ticket), violation))?;
+        (check_new_offers(channel).and_then(check_padding_htlcs))
+            .map_err(|(offer_id, violation)| build_error(Some(offer_id), violation))?;
         (self.client.check_watchtowers())
             .and_then(|()| self.client.check_allowance_slot())
             .map_err(|violation| build_error(None, violation))?;
@@ -318,14 +322,14 @@ impl Service {
         {
             let margin_blocks = self.client.get_settings().limits.min_expiry_margin_blocks;
             for live in &channel.htlcs {
-                if let Some((ticket, backing)) = live.get_backing()
-                    && backing != Backing::Probe
-                    && new_tickets.contains(&ticket)
+                if let Some((offer_id, backing)) = live.get_backing()
+                    && backing != Backing::PaddingHtlc
+                    && new_offer_ids.contains(&offer_id)
                 {
                     let distance_blocks = live.htlc.cltv_expiry.saturating_sub(height);
                     Rule::ExpiryMargin
                         .require_at_least("blocks until expiry", distance_blocks, margin_blocks)
-                        .map_err(|violation| build_error(Some(ticket), violation))?;
+                        .map_err(|violation| build_error(Some(offer_id), violation))?;
                 }
             }
         }
@@ -336,15 +340,15 @@ impl Service {
         self.client.refresh_settings().await?;
         let mut slots = vec![state.slot];
         for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
-            if let Some((_, Backing::Forward(source))) = live.get_backing() {
-                slots.push(source.slot);
+            if let Some((_, Backing::Forward(incoming_htlc_id))) = live.get_backing() {
+                slots.push(incoming_htlc_id.slot);
             }
         }
         if tokio::join!(self.wait_for_ledger(), self.wait_for_channels(&slots)) != (true, true) {
             return Ok(());
         }
         let result = self.client.check_offers(state);
-        let ticket = find_refused_ticket(state.get_channel()?, result.as_ref().err());
+        let offer_id = find_refused_offer_id(state.get_channel()?, result.as_ref().err());
         match result {
             Err(ClientError::SignCheck { violation, htlc_id }) => {
                 let backing =
@@ -353,7 +357,7 @@ impl Service {
                     let reason = HtlcRefusal::from_rejection(&violation.clone().into());
                     self.client.record_refused_forward(state.slot, reason);
                 }
-                Err(build_error(ticket, violation))
+                Err(build_error(offer_id, violation))
             }
             _ => Ok(()),
         }
@@ -395,9 +399,9 @@ impl Service {
             }
         });
         let result = result.await;
-        let ticket = find_refused_ticket(slot.get_channel()?, result.as_ref().err());
+        let offer_id = find_refused_offer_id(slot.get_channel()?, result.as_ref().err());
         let signatures = (slot.check_result(result, Origin::OwnUpdate))
-            .map_err(|error| error.with_ticket(ticket))?;
+            .map_err(|error| error.with_offer_id(offer_id))?;
         Ok(proto::CommitmentSignatures {
             partial_signature: signatures.partial_signature.0.into(),
             nonce: signatures.nonce.to_bytes().into(),
@@ -417,20 +421,20 @@ impl PlannedStep {
         }
     }
 
-    /// Lists the tickets of the step's offers. It omits a replacement's probe, which no check may block.
-    fn list_new_tickets(&self) -> Vec<Ticket> {
+    /// Lists the offer ids of the step's offers. It omits a replacement's padding HTLC, which no check may block.
+    fn list_new_offer_ids(&self) -> Vec<OfferId> {
         let is_replacement = matches!(
             self.operations.last(),
             Some(Operation::SignRemote { dropped_htlc_ids, .. }) if !dropped_htlc_ids.is_empty()
         );
-        let find_ticket = |update: &LocalUpdate| match *update {
+        let find_offer_id = |update: &LocalUpdate| match *update {
             Update::Add {
-                funding: (ticket, backing),
+                funding: (offer_id, backing),
                 ..
-            } => (!is_replacement || backing != Backing::Probe).then_some(ticket),
+            } => (!is_replacement || backing != Backing::PaddingHtlc).then_some(offer_id),
             _ => None,
         };
-        Vec::from_iter(self.list_new_updates().iter().filter_map(find_ticket))
+        Vec::from_iter(self.list_new_updates().iter().filter_map(find_offer_id))
     }
 
     /// Returns the origin of a step with our own operations.
@@ -478,10 +482,10 @@ fn parse_parts(request: proto::UpdateChannelRequest) -> CallResult<UpdateParts> 
     Ok(parts)
 }
 
-fn find_refused_ticket(channel: &Channel, error: Option<&ClientError>) -> Option<Ticket> {
+fn find_refused_offer_id(channel: &Channel, error: Option<&ClientError>) -> Option<OfferId> {
     let ClientError::SignCheck { htlc_id, .. } = error? else {
         return None;
     };
     let backing = (channel.find_htlc(Side::Local, *htlc_id)).and_then(LiveHtlc::get_backing);
-    backing.map(|(ticket, _)| ticket)
+    backing.map(|(offer_id, _)| offer_id)
 }

@@ -22,7 +22,7 @@ impl Service {
         self.require_wallet_view().await?;
         self.onchain.get_wallet().load_withdrawals().await?;
         let outputs = self
-            .follower
+            .chain_tracker
             .list_account_outputs(self.client.cluster(), &Account::ALL);
         let mut response = proto::ListOutputsResponse::default();
         let mut reserving_txids = self.onchain.get_wallet().list_withdrawal_inputs(None);
@@ -74,8 +74,8 @@ impl Service {
             return Err(Refusal::NotYet(Missing::Ledger).into());
         }
         let is_in_block = || {
-            self.follower.get_unspent_output(&outpoint).is_found()
-                || self.follower.get_spend(&outpoint).is_found()
+            self.chain_tracker.get_unspent_output(&outpoint).is_found()
+                || self.chain_tracker.get_spend(&outpoint).is_found()
         };
         let is_confirmed = is_in_block();
         let wallet = self.onchain.get_wallet();
@@ -140,7 +140,7 @@ impl Service {
     async fn require_wallet_view(&self) -> CallResult<()> {
         match self.wait_for_ledger().await
             && self.has_voters_height()
-            && self.follower.is_balance_known()
+            && self.chain_tracker.is_balance_known()
         {
             true => {
                 (self.onchain.get_wallet()).reserve_certified_fundings(&self.client);

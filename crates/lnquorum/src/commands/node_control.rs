@@ -90,7 +90,7 @@ impl NodeDirectory {
     }
 
     /// Loads the proposal file at `path`, which must have K approvals. It may have expired, because
-    /// an act that began earlier can still take effect.
+    /// an admin operation that began earlier can still take effect.
     pub fn load_approval(&self, path: &Path) -> anyhow::Result<Approval> {
         let cluster = Cluster::new(self.load_directory()?.manifest.clone())?;
         let file = ProposalFile::load(path, &cluster)?;

@@ -13,7 +13,7 @@ use lnquorum_admin::{AdminError, Operator, format_address, format_devices, parse
 use lnquorum_crypto::DeviceSet;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_node::control::ControlError;
-use lnquorum_protocol::Act;
+use lnquorum_protocol::AdminOperation;
 use lnquorum_setup::{ApprovalError, ProposalFile};
 
 use super::approval::{ProposalArgs, parse_address, require_confirmation};
@@ -228,8 +228,12 @@ fn propose_freeze(args: StartArgs) -> anyhow::Result<()> {
         "A freeze cannot be undone. If {} voters can still be reached, close the channels normally instead.\n",
         cluster.quorums().close
     );
-    args.proposal
-        .write_proposal(&args.dir, &cluster, Act::Freeze(freeze), Vec::new())
+    args.proposal.write_proposal(
+        &args.dir,
+        &cluster,
+        AdminOperation::Freeze(freeze),
+        Vec::new(),
+    )
 }
 
 async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
@@ -273,7 +277,7 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
     args.proposal.write_proposal(
         &args.dir,
         recovery.cluster(),
-        Act::Recover(plan),
+        AdminOperation::Recover(plan),
         Vec::new(),
     )
 }
@@ -285,7 +289,7 @@ async fn sweep_funds(
 ) -> anyhow::Result<()> {
     let cluster = super::approval::load_cluster(&args.dir)?;
     let file = ProposalFile::load(plan_path, &cluster)?;
-    let Act::Recover(plan) = file.act() else {
+    let AdminOperation::Recover(plan) = file.admin_operation() else {
         anyhow::bail!("{} is not a recovery plan", plan_path.display());
     };
     let (approval_count, required_count) = (file.approval.votes.len(), plan.devices.len());

@@ -9,7 +9,7 @@ use anyhow::Context;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_crypto::VoterSet;
 use lnquorum_device::commands::rotation::{self, Directories, Rounds, RunArgs};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_protocol::{Cluster, Epoch};
 use lnquorum_setup::rotation::{
     DrainRequest, FencedMarker, format_refusal_file_name, publish_address, publish_drain,
@@ -174,7 +174,7 @@ async fn run_until_decided<T>(
 }
 
 /// Makes `ledger` show whether each channel with an unfinished step is closed.
-async fn watch_fundings(client: &Client, ledger: &Follower) -> Infallible {
+async fn watch_fundings(client: &Client, ledger: &ChainTracker) -> Infallible {
     loop {
         for slot in client.list_unfinished_slots() {
             if let Some(state) = client.get_state(slot)
@@ -212,12 +212,12 @@ async fn wait_for_node(
 async fn open_client(
     directory: &CoordinatorDirectory,
     timeout: Duration,
-) -> anyhow::Result<(Client, Arc<Follower>)> {
+) -> anyhow::Result<(Client, Arc<ChainTracker>)> {
     let (cluster, started_at) = (Cluster::new(directory.manifest.clone())?, Instant::now());
     let rpc = RpcClient::new(&directory.config.ledger)?;
-    let ledger = Arc::new(Follower::start(
+    let ledger = Arc::new(ChainTracker::start(
         rpc,
-        FollowerConfig::for_accounts(&cluster, &[]),
+        ChainTrackerConfig::for_accounts(&cluster, &[]),
     ));
     loop {
         match Client::open(directory, ledger.clone()).await {

@@ -83,7 +83,7 @@ async fn withdraw_without_node(
     // An earlier run may have broadcast the withdrawal, so these failures are not final.
     let client =
         (Client::connect(&directory).await).map_err(|error| UnknownOutcome(error.to_string()))?;
-    let follower = (follow_wallet(client.cluster(), &directory.config.ledger).await)
+    let chain_tracker = (follow_wallet(client.cluster(), &directory.config.ledger).await)
         .map_err(|error| UnknownOutcome(error.to_string()))?;
     // Any K voters include one of each update quorum.
     let voter_count = client.cluster().threshold().k().into();
@@ -92,7 +92,7 @@ async fn withdraw_without_node(
     let now_s = client.get_time_s();
     let (onchain, _) = OnChain::start(
         Arc::new(client.clone()),
-        follower,
+        chain_tracker,
         OnChainConfig::for_node(),
     );
     (onchain.get_wallet()).set_data_directory(&directory.data_directory);

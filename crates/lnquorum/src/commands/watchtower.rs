@@ -8,7 +8,7 @@ use anyhow::bail;
 use lnquorum_client::Client;
 use lnquorum_crypto::PublicIdentity;
 use lnquorum_device::reload::run_with_reloads;
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, KEY_FILE, Name};
@@ -41,13 +41,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let key = directory.identity.public_identity();
         let rpc = RpcClient::new(&directory.config.ledger)?;
         let client = Client::connect(&directory).await?;
-        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-        let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
+        let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let chain_tracker =
+            ChainTracker::start(rpc, config.with_data_directory(&directory.data_directory));
         client
-            .start_exporter(&directory, Arc::new(follower.clone()))
+            .start_exporter(&directory, Arc::new(chain_tracker.clone()))
             .await?;
         tokio::select! {
-            never = run_watchtower(client.clone(), follower, Duration::from_secs(args.poll_interval_s), Some(&directory.data_directory)) => match never {},
+            never = run_watchtower(client.clone(), chain_tracker, Duration::from_secs(args.poll_interval_s), Some(&directory.data_directory)) => match never {},
             () = wait_until_restricted(&client, &key) => {
                 bail!("an operator's key cannot close or punish; run the watchtower with a watchtower's key")
             }

@@ -45,9 +45,9 @@ impl Operator {
             .unwrap()
     }
 
-    async fn approve(&self, act: &str, devices: [u8; 3], file: &str) {
+    async fn approve(&self, admin_operation: &str, devices: [u8; 3], file: &str) {
         self.run(&format!(
-            "approval propose --dir operator --output {file} {act}"
+            "approval propose --dir operator --output {file} {admin_operation}"
         ))
         .await;
         for device in devices {

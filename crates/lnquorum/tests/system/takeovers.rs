@@ -110,19 +110,19 @@ impl Load {
         let excess: i64 = offers
             .map(|(_, entry)| if entry.0 == first_id { 1 } else { -1 })
             .sum();
-        let mut route = [fixture.incoming, fixture.outgoing];
-        route.rotate_left(usize::from(excess > 0));
+        let mut circuit = [fixture.incoming, fixture.outgoing];
+        circuit.rotate_left(usize::from(excess > 0));
         let mut payment = fixture.build_forward(resolution).await;
         let (payment_id, forward) = (payment.payment_id, payment.forward.as_mut().unwrap());
         let (amount_msat, fee_msat) = (AMOUNT_MSAT + payment_id, FEE_MSAT + payment_id);
         (forward.channel_id, forward.amount_msat, payment.amount_msat) =
-            (route[1], amount_msat, amount_msat + fee_msat);
+            (circuit[1], amount_msat, amount_msat + fee_msat);
         let (amount_msat, fee_msat) = (amount_msat as i64, fee_msat as i64);
         self.entries.extend([
             (
                 (payment_id, true),
                 summarize_entry(
-                    route[0],
+                    circuit[0],
                     EntryKind::ForwardIn,
                     amount_msat + fee_msat,
                     fee_msat,
@@ -130,11 +130,11 @@ impl Load {
             ),
             (
                 (payment_id, false),
-                summarize_entry(route[1], EntryKind::ForwardOut, -amount_msat, 0),
+                summarize_entry(circuit[1], EntryKind::ForwardOut, -amount_msat, 0),
             ),
         ]);
         fixture
-            .send_action(route[0], ChannelAction::AddHtlc(payment))
+            .send_action(circuit[0], ChannelAction::AddHtlc(payment))
             .await;
     }
 
@@ -234,7 +234,7 @@ impl Load {
                     .await;
                 match result {
                     Ok(_) => Some(()),
-                    // A stall can detach the standby, which then lacks the note with the preimage.
+                    // A stall can detach the standby, which then lacks the step metadata with the preimage.
                     Err(error) => {
                         println!("the payment of {} msat: {error}", request.amount_msat);
                         error
@@ -386,7 +386,7 @@ async fn history_equals_the_records_of_the_peers_after_takeovers_under_load() {
     fixture.cluster.wipe(active).unwrap();
     repeat_on_host(&fixture.cluster, standby, "takeover").await;
     move_to_host(&mut fixture, standby).await;
-    // A channel adds the entries in its notes to the history when it resumes.
+    // A channel adds the entries in its step metadata to the history when it resumes.
     fixture.wait_until_both_idle(0).await;
     load.check_history(&fixture, standby).await;
     assert_eq!(

@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use lnquorum_protocol::Act;
+use lnquorum_protocol::AdminOperation;
 use lnquorum_setup::ProposalFile;
 use lnquorum_testkit::cluster::{Child, limit_thread_pools};
 use rustix::process::{Pid, Signal, kill_process};
@@ -337,7 +337,9 @@ fn three_nodes_pay_and_rebalance_and_refuse_what_exceeds_a_limit() {
         ),
     ] {
         let mut file = original.clone();
-        if let Act::PayInvoice { payment, .. } = &mut file.approval.proposal.act {
+        if let AdminOperation::PayInvoice { payment, .. } =
+            &mut file.approval.proposal.admin_operation
+        {
             payment.payment_hash[0] ^= hash_mask;
             payment.amount_msat += extra_msat;
         }

@@ -16,9 +16,9 @@ pub(super) type VersionIndex = u8;
 pub enum Operation {
     /// `StoreRemoteSecret`.
     StoreSecret,
-    /// `HoldLocal` of the next commitment. Different updates give different versions.
+    /// `StoreLocalCommitment` of the next commitment. Different updates give different versions.
     Hold(PeerUpdate),
-    /// `HoldLocal` with invalid signatures of the peer.
+    /// `StoreLocalCommitment` with invalid signatures of the peer.
     InvalidHold,
     /// `RevokeLocal` of the oldest commitment.
     Revoke,

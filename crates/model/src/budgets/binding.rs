@@ -32,8 +32,8 @@ pub enum Mutation {
     FeeBeforeClose,
     /// A watchtower pays from a request without statements.
     UnadmittedFee,
-    /// A watchtower follows a ticket that only a pending step names.
-    PendingRoute,
+    /// A watchtower follows an offer id that only a pending step names.
+    PendingCircuit,
     /// A voter signs the retirement of a needed output.
     NeededRetirement,
     /// A third voter loses its disk, beyond the limit of K-1 failures.
@@ -78,7 +78,7 @@ pub struct State {
     is_resolved: bool,
     has_ended: bool,
     has_fee: bool,
-    /// Whether a fee is signed for the channel that only a superseded route names.
+    /// Whether a fee is signed for the channel that only a superseded circuit names.
     has_other_fee: bool,
     has_early_end_statements: bool,
 }
@@ -237,7 +237,7 @@ impl Model for Config {
                 },
             ),
             (
-                may_pay && self.has_mutation(Mutation::PendingRoute),
+                may_pay && self.has_mutation(Mutation::PendingCircuit),
                 State {
                     has_other_fee: true,
                     ..state

@@ -15,7 +15,7 @@ pub const NO_EARLY_END: &str = "a budget that can be selected does not end off c
 pub enum Race {
     /// One admits and routes an incoming HTLC, and the other bars it.
     Admission,
-    /// One offers the forward, and the other cancels its ticket.
+    /// One offers the forward, and the other cancels its offer id.
     Offer,
     /// The watchtower closes with n+1, which fulfills an HTLC of n. The node closes with n, or revokes it.
     Revocation,

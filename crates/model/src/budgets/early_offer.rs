@@ -1,5 +1,5 @@
 //! A design that the voters do not implement: a forward's outgoing step runs beside its **source step**, which
-//! stores the incoming peer's secret and admits the budgets. The route and the budgets' requests are certified.
+//! stores the incoming peer's secret and admits the budgets. The circuit and the budgets' requests are certified.
 //!
 //! The source step competes with a sibling and with a close of its channel, and the node hides its
 //! certificate. See `journal/early-offer.md`.

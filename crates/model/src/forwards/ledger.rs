@@ -27,10 +27,10 @@ impl Config {
             Some(_) => {}
         }
         if let Some(outputs) = state.outgoing_outputs {
-            for ticket in (0..2).filter(|&ticket| outputs[ticket] == Output::Unspent) {
+            for offer_id in (0..2).filter(|&offer_id| outputs[offer_id] == Output::Unspent) {
                 actions.extend(
                     list_spends(OUTGOING_EXPIRY)
-                        .map(|result| Action::SpendOutgoing { ticket, result }),
+                        .map(|result| Action::SpendOutgoing { offer_id, result }),
                 );
             }
         } else if self.has_timeouts {
@@ -40,7 +40,7 @@ impl Config {
             }
         }
         // An HTLC can outlast a contest delay, so this takes none of the model's time.
-        if !state.is_claim_final && (0..2).any(|ticket| state.is_claim_kept(ticket)) {
+        if !state.is_claim_final && (0..2).any(|offer_id| state.is_claim_kept(offer_id)) {
             let masks = (0..1u32 << self.honest_voter_count)
                 .filter(|mask| mask.count_ones() as usize == self.stalled_voter_count);
             actions.extend(masks.map(|stalled_voters| Action::PassContestDelay { stalled_voters }));
@@ -65,7 +65,7 @@ impl Config {
                 .map(|voter| voter.state_indexes[INCOMING]),
         );
         state_indexes.sort_unstable();
-        let incoming = match self.has_mutation(Mutation::NoPendingRoutes) {
+        let incoming = match self.has_mutation(Mutation::NoPendingCircuits) {
             true => {
                 state.incoming_history[state_indexes[self.honest_voter_count - self.honest_quorum]]
             }
@@ -73,10 +73,10 @@ impl Config {
         };
         (0..)
             .zip(state.get_forwards())
-            .any(|(ticket, forward)| match forward {
+            .any(|(offer_id, forward)| match forward {
                 Forward::Unused => {
-                    incoming == IncomingHtlc::Routed { ticket }
-                        && !self.has_mutation(Mutation::NoRouteDeadline)
+                    incoming == IncomingHtlc::Routed { offer_id }
+                        && !self.has_mutation(Mutation::NoCircuitDeadline)
                 }
                 Forward::Offered | Forward::Acknowledged | Forward::Failing => true,
                 _ => false,
@@ -102,11 +102,11 @@ impl State {
         }
     }
 
-    /// Lists what the signed, unrevoked commitments have of the forward of `ticket`.
-    fn list_live_outputs(&self, ticket: usize) -> &'static [Output] {
-        match self.get_forwards()[ticket] {
+    /// Lists what the signed, unrevoked commitments have of the forward of `offer_id`.
+    fn list_live_outputs(&self, offer_id: usize) -> &'static [Output] {
+        match self.get_forwards()[offer_id] {
             Forward::Offered | Forward::Acknowledged | Forward::Failing
-                if self.is_signed[ticket] =>
+                if self.is_signed[offer_id] =>
             {
                 &[Output::Absent, Output::Unspent]
             }

@@ -1,4 +1,4 @@
-//! Model of a forward's whole life: one incoming HTLC, two tickets of the outgoing channel, the
+//! Model of a forward's whole life: one incoming HTLC, two offer ids of the outgoing channel, the
 //! ledger, and the watchtower's deadlines.
 //!
 //! The node, both peers and K-1 devices collude and know the preimage. They collect votes one at a
@@ -31,11 +31,11 @@ pub struct Config {
     pub honest_quorum: usize,
     /// The honest voters whose ledger view can lag by a whole contest delay.
     pub stalled_voter_count: usize,
-    /// The most routes that the incoming HTLC gets, one after the other: 1 or 2.
-    pub ticket_count: usize,
+    /// The most circuits that the incoming HTLC gets, one after the other: 1 or 2.
+    pub offer_id_count: usize,
     /// Whether time passes and the outgoing channel can close.
     pub has_timeouts: bool,
-    /// Whether a step that removes a route or a preimage carries a quorum's checks, which lock nothing
+    /// Whether a step that removes a circuit or a preimage carries a quorum's checks, which lock nothing
     /// and replace each voter's own.
     pub has_attached_checks: bool,
     /// The rule violation to inject, if any.
@@ -45,10 +45,10 @@ pub struct Config {
 /// A rule violation that the checker must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
-    /// The watchtower closes no channel for an expired route whose ticket is unused.
-    NoRouteDeadline,
-    /// The watchtower ignores a route whose certificate no voter of its quorum has.
-    NoPendingRoutes,
+    /// The watchtower closes no channel for an expired circuit whose offer id is unused.
+    NoCircuitDeadline,
+    /// The watchtower ignores a circuit whose certificate no voter of its quorum has.
+    NoPendingCircuits,
     /// A voter reads the other slot's certified state and its pending step separately, and a commit
     /// can come between them.
     SplitSlotSnapshot,
@@ -56,7 +56,7 @@ pub enum Mutation {
     RerouteWithoutRelease,
     /// A device signs a new HTLC however old its tip is.
     NoTipAge,
-    /// A voter removes a route although its view has the preimage.
+    /// A voter removes a circuit although its view has the preimage.
     IgnoredLedgerClaim,
     /// A preimage is forgotten while the incoming HTLC is unresolved.
     NoPreimageRetention,
@@ -72,7 +72,7 @@ pub enum Action {
     /// An empty step supersedes an uncertified offer.
     SupersedeOffer,
     /// An honest device states that the forward passes its sign checks, and signs it.
-    Sign { voter: usize, ticket: usize },
+    Sign { voter: usize, offer_id: usize },
     /// A commitment of the incoming channel confirms.
     CloseIncoming(Output),
     /// A commitment of the outgoing channel confirms.
@@ -80,7 +80,7 @@ pub enum Action {
     /// A spend of the incoming HTLC confirms.
     SpendIncoming(Output),
     /// A spend of a forward confirms.
-    SpendOutgoing { ticket: usize, result: Output },
+    SpendOutgoing { offer_id: usize, result: Output },
     /// A contest delay passes after the peer's claim, which every voter sees but those in the bit
     /// mask `stalled_voters`.
     PassContestDelay { stalled_voters: u32 },
@@ -119,13 +119,13 @@ impl stateright::Model for Config {
             Action::Vote { voter, step } => self.record_vote(&mut next, voter, step)?,
             Action::Check { voter, step } => self.record_check(&mut next, voter, step)?,
             Action::SupersedeOffer => next.drop_proposal(OUTGOING),
-            Action::Sign { ticket, .. } => next.is_signed[ticket] = true,
+            Action::Sign { offer_id, .. } => next.is_signed[offer_id] = true,
             Action::CloseIncoming(output) | Action::SpendIncoming(output) => {
                 next.incoming_output = Some(output);
             }
             Action::CloseOutgoing(outputs) => next.outgoing_outputs = Some(outputs),
-            Action::SpendOutgoing { ticket, result } => {
-                next.outgoing_outputs.as_mut()?[ticket] = result
+            Action::SpendOutgoing { offer_id, result } => {
+                next.outgoing_outputs.as_mut()?[offer_id] = result
             }
             Action::PassContestDelay { stalled_voters } => next.pass_contest_delay(stalled_voters),
             Action::AdvanceTime => next.time += 1,
@@ -142,7 +142,7 @@ impl stateright::Model for Config {
             Property::sometimes(
                 "the last ticket is paid off the ledger",
                 |config: &Self, state: &State| {
-                    state.get_forwards()[config.ticket_count - 1] == Forward::PreimageForgotten
+                    state.get_forwards()[config.offer_id_count - 1] == Forward::PreimageForgotten
                         && state.get_incoming() == IncomingHtlc::Fulfilled
                 },
             ),

@@ -18,7 +18,7 @@ pub struct State {
     pub(super) is_checked: [bool; 2],
     /// Sorted, so that permutations are one state.
     pub(super) voters: Vec<Voter>,
-    /// Whether K devices have signed each ticket's forward. Their statements never expire.
+    /// Whether K devices have signed each offer id's forward. Their statements never expire.
     pub(super) is_signed: [bool; 2],
     /// The number of deadlines that the ledger has reached.
     pub(super) time: u8,
@@ -46,14 +46,14 @@ pub(super) struct Voter {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum IncomingHtlc {
-    Routable { next_ticket: usize },
-    Routed { ticket: usize },
+    Routable { next_offer_id: usize },
+    Routed { offer_id: usize },
     Barred,
     Failed,
     Fulfilled,
 }
 
-/// A ticket of the outgoing channel, and its HTLC.
+/// An offer id of the outgoing channel, and its HTLC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Forward {
     Unused,
@@ -67,7 +67,7 @@ pub(super) enum Forward {
     Released,
     /// The state has the preimage.
     Fulfilled,
-    /// The ticket is used, and the state has no more about it.
+    /// The offer id is used, and the state has no more about it.
     ReleaseForgotten,
     /// No voter can tell this from [`Self::ReleaseForgotten`].
     PreimageForgotten,
@@ -97,40 +97,40 @@ pub enum Evidence {
 /// A step. The first four are those of the incoming channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
-    Route {
-        ticket: usize,
+    PaymentCircuit {
+        offer_id: usize,
     },
     Unroute {
-        ticket: usize,
+        offer_id: usize,
         evidence: Evidence,
-        bars_routes: bool,
+        bars_circuits: bool,
     },
     FailBack,
     FulfillBack,
     Offer {
-        ticket: usize,
+        offer_id: usize,
     },
     /// Stores the peer's secret, which takes the statements of K devices.
     Acknowledge {
-        ticket: usize,
+        offer_id: usize,
     },
     /// A merged step that also signs the peer's commitment without the HTLC.
     Fulfill {
-        ticket: usize,
+        offer_id: usize,
     },
     Fail {
-        ticket: usize,
+        offer_id: usize,
     },
-    /// Cancels an unused ticket, or stores the secret of the last commitment with a failed HTLC.
+    /// Cancels an unused offer id, or stores the secret of the last commitment with a failed HTLC.
     Release {
-        ticket: usize,
+        offer_id: usize,
     },
-    /// Forgets a release, or raises the ticket floor above an unused ticket.
-    ForgetTicket {
-        ticket: usize,
+    /// Forgets a release, or raises the offer id floor above an unused offer id.
+    ForgetOfferId {
+        offer_id: usize,
     },
     ForgetPreimage {
-        ticket: usize,
+        offer_id: usize,
         evidence: Evidence,
     },
 }
@@ -158,22 +158,23 @@ impl Step {
     pub(super) fn get_effect(self) -> Effect {
         use Effect::{Incoming, Outgoing};
         match self {
-            Self::Route { ticket } => Incoming(IncomingHtlc::Routed { ticket }),
+            Self::PaymentCircuit { offer_id } => Incoming(IncomingHtlc::Routed { offer_id }),
             Self::Unroute {
-                bars_routes: true, ..
+                bars_circuits: true,
+                ..
             } => Incoming(IncomingHtlc::Barred),
-            Self::Unroute { ticket, .. } => Incoming(IncomingHtlc::Routable {
-                next_ticket: ticket + 1,
+            Self::Unroute { offer_id, .. } => Incoming(IncomingHtlc::Routable {
+                next_offer_id: offer_id + 1,
             }),
             Self::FailBack => Incoming(IncomingHtlc::Failed),
             Self::FulfillBack => Incoming(IncomingHtlc::Fulfilled),
-            Self::Offer { ticket } => Outgoing(ticket, Forward::Offered),
-            Self::Acknowledge { ticket } => Outgoing(ticket, Forward::Acknowledged),
-            Self::Fulfill { ticket } => Outgoing(ticket, Forward::Fulfilled),
-            Self::Fail { ticket } => Outgoing(ticket, Forward::Failing),
-            Self::Release { ticket } => Outgoing(ticket, Forward::Released),
-            Self::ForgetTicket { ticket } => Outgoing(ticket, Forward::ReleaseForgotten),
-            Self::ForgetPreimage { ticket, .. } => Outgoing(ticket, Forward::PreimageForgotten),
+            Self::Offer { offer_id } => Outgoing(offer_id, Forward::Offered),
+            Self::Acknowledge { offer_id } => Outgoing(offer_id, Forward::Acknowledged),
+            Self::Fulfill { offer_id } => Outgoing(offer_id, Forward::Fulfilled),
+            Self::Fail { offer_id } => Outgoing(offer_id, Forward::Failing),
+            Self::Release { offer_id } => Outgoing(offer_id, Forward::Released),
+            Self::ForgetOfferId { offer_id } => Outgoing(offer_id, Forward::ReleaseForgotten),
+            Self::ForgetPreimage { offer_id, .. } => Outgoing(offer_id, Forward::PreimageForgotten),
         }
     }
 
@@ -188,7 +189,7 @@ impl Step {
 impl State {
     pub(super) fn new(honest_voter_count: usize) -> Self {
         Self {
-            incoming_history: vec![IncomingHtlc::Routable { next_ticket: 0 }],
+            incoming_history: vec![IncomingHtlc::Routable { next_offer_id: 0 }],
             outgoing_history: vec![[Forward::Unused; 2]],
             proposals: [None; 2],
             is_checked: [false; 2],
@@ -233,9 +234,9 @@ impl State {
         self.is_checked[step.get_channel()] = false;
         match step.get_effect() {
             Effect::Incoming(htlc) => self.incoming_history.push(htlc),
-            Effect::Outgoing(ticket, forward) => {
+            Effect::Outgoing(offer_id, forward) => {
                 let mut forwards = self.get_forwards();
-                forwards[ticket] = forward;
+                forwards[offer_id] = forward;
                 self.outgoing_history.push(forwards);
             }
         }
@@ -245,22 +246,22 @@ impl State {
         (self.outgoing_outputs).is_some_and(|outputs| outputs.contains(&output))
     }
 
-    /// Tells whether the peer has claimed the forward of `ticket` on the ledger, and keeps it. A
+    /// Tells whether the peer has claimed the forward of `offer_id` on the ledger, and keeps it. A
     /// release revokes that commitment, so a penalty undoes a claim that is not final.
-    pub(super) fn is_claim_kept(&self, ticket: usize) -> bool {
+    pub(super) fn is_claim_kept(&self, offer_id: usize) -> bool {
         let is_revoked = matches!(
-            self.get_forwards()[ticket],
+            self.get_forwards()[offer_id],
             Forward::Released | Forward::ReleaseForgotten
         );
-        (self.outgoing_outputs).is_some_and(|outputs| outputs[ticket] == Output::Claimed)
+        (self.outgoing_outputs).is_some_and(|outputs| outputs[offer_id] == Output::Claimed)
             && (self.is_claim_final || !is_revoked)
     }
 
     pub(super) fn count_paid_forwards(&self) -> usize {
-        let is_paid = |&ticket: &usize| match self.outgoing_outputs {
-            Some(outputs) => outputs[ticket] == Output::Settled || self.is_claim_kept(ticket),
+        let is_paid = |&offer_id: &usize| match self.outgoing_outputs {
+            Some(outputs) => outputs[offer_id] == Output::Settled || self.is_claim_kept(offer_id),
             None => matches!(
-                self.get_forwards()[ticket],
+                self.get_forwards()[offer_id],
                 Forward::Fulfilled | Forward::PreimageForgotten
             ),
         };

@@ -9,7 +9,9 @@ const EVIDENCE_KINDS: [Evidence; 2] = [Evidence::Certified, Evidence::Ledger];
 impl Config {
     pub(super) fn list_voter_actions(&self, state: &State, actions: &mut Vec<Action>) {
         let mut steps = self.list_incoming_steps(state);
-        steps.extend((0..self.ticket_count).flat_map(|ticket| list_outgoing_steps(state, ticket)));
+        steps.extend(
+            (0..self.offer_id_count).flat_map(|offer_id| list_outgoing_steps(state, offer_id)),
+        );
         steps.retain(|step| {
             state.proposals[step.get_channel()].is_none_or(|proposal| proposal == *step)
         });
@@ -22,12 +24,12 @@ impl Config {
                         false => Action::Vote { voter, step },
                     }),
             );
-            let tickets =
-                (0..self.ticket_count).filter(|&ticket| self.may_sign(state, record, ticket));
-            actions.extend(tickets.map(|ticket| Action::Sign { voter, ticket }));
+            let offer_ids =
+                (0..self.offer_id_count).filter(|&offer_id| self.may_sign(state, record, offer_id));
+            actions.extend(offer_ids.map(|offer_id| Action::Sign { voter, offer_id }));
         }
         // Of the votes on a step that is never certified, only a statement has any use.
-        if matches!(state.proposals[OUTGOING], Some(Step::Offer { ticket }) if state.is_signed[ticket])
+        if matches!(state.proposals[OUTGOING], Some(Step::Offer { offer_id }) if state.is_signed[offer_id])
         {
             actions.push(Action::SupersedeOffer);
         }
@@ -35,21 +37,21 @@ impl Config {
 
     fn list_incoming_steps(&self, state: &State) -> Vec<Step> {
         let mut steps = match state.get_incoming() {
-            IncomingHtlc::Routable { next_ticket } if next_ticket < self.ticket_count => {
+            IncomingHtlc::Routable { next_offer_id } if next_offer_id < self.offer_id_count => {
                 vec![
-                    Step::Route {
-                        ticket: next_ticket,
+                    Step::PaymentCircuit {
+                        offer_id: next_offer_id,
                     },
                     Step::FailBack,
                 ]
             }
             IncomingHtlc::Routable { .. } | IncomingHtlc::Barred => vec![Step::FailBack],
-            IncomingHtlc::Routed { ticket } => EVIDENCE_KINDS
+            IncomingHtlc::Routed { offer_id } => EVIDENCE_KINDS
                 .map(|evidence| {
-                    [false, true].map(|bars_routes| Step::Unroute {
-                        ticket,
+                    [false, true].map(|bars_circuits| Step::Unroute {
+                        offer_id,
                         evidence,
-                        bars_routes,
+                        bars_circuits,
                     })
                 })
                 .concat(),
@@ -60,10 +62,10 @@ impl Config {
     }
 
     /// The sign checks. The expiry margin holds only in a view at time 0, whose age is `state.time`.
-    fn may_sign(&self, state: &State, voter: &Voter, ticket: usize) -> bool {
-        let is_pending = state.proposals[OUTGOING] == Some(Step::Offer { ticket })
+    fn may_sign(&self, state: &State, voter: &Voter, offer_id: usize) -> bool {
+        let is_pending = state.proposals[OUTGOING] == Some(Step::Offer { offer_id })
             && state.has_voted(voter, OUTGOING);
-        (is_pending || state.get_forwards()[ticket] == Forward::Offered)
+        (is_pending || state.get_forwards()[offer_id] == Forward::Offered)
             && !voter.has_seen_close
             && (state.time <= MAX_TIP_AGE || self.has_mutation(Mutation::NoTipAge))
     }
@@ -136,15 +138,15 @@ impl Config {
         let incoming = state.incoming_history[voter.state_indexes[INCOMING]];
         let forwards = state.outgoing_history[voter.state_indexes[OUTGOING]];
         match step {
-            Step::Offer { ticket } => incoming == IncomingHtlc::Routed { ticket },
+            Step::Offer { offer_id } => incoming == IncomingHtlc::Routed { offer_id },
             Step::Unroute {
-                ticket,
+                offer_id,
                 evidence,
-                bars_routes,
+                bars_circuits,
             } => {
-                self.check_release(state, voter, ticket, evidence)
-                    && (bars_routes
-                        || forwards[ticket] == Forward::Released
+                self.check_release(state, voter, offer_id, evidence)
+                    && (bars_circuits
+                        || forwards[offer_id] == Forward::Released
                         || self.has_mutation(Mutation::RerouteWithoutRelease))
             }
             Step::ForgetPreimage {
@@ -165,11 +167,11 @@ impl Config {
         &self,
         state: &State,
         voter: &Voter,
-        ticket: usize,
+        offer_id: usize,
         evidence: Evidence,
     ) -> bool {
         let state_index = voter.state_indexes[OUTGOING];
-        let forward = state.outgoing_history[state_index][ticket];
+        let forward = state.outgoing_history[state_index][offer_id];
         if evidence == Evidence::Certified {
             return matches!(
                 forward,
@@ -179,10 +181,10 @@ impl Config {
         let has_pending_fulfillment = voter.has_pending_step[OUTGOING]
             && match state.outgoing_history.get(state_index + 1) {
                 Some(_) if self.has_mutation(Mutation::SplitSlotSnapshot) => false,
-                Some(hidden) => hidden[ticket] == Forward::Fulfilled,
-                None => state.proposals[OUTGOING] == Some(Step::Fulfill { ticket }),
+                Some(hidden) => hidden[offer_id] == Forward::Fulfilled,
+                None => state.proposals[OUTGOING] == Some(Step::Fulfill { offer_id }),
             };
-        let output = state.outgoing_outputs.map(|outputs| outputs[ticket]);
+        let output = state.outgoing_outputs.map(|outputs| outputs[offer_id]);
         forward != Forward::Fulfilled
             && !has_pending_fulfillment
             && matches!(
@@ -192,29 +194,29 @@ impl Config {
     }
 }
 
-fn list_outgoing_steps(state: &State, ticket: usize) -> Vec<Step> {
-    // A ticket that is used up before its route exists only takes choices from the adversary.
+fn list_outgoing_steps(state: &State, offer_id: usize) -> Vec<Step> {
+    // An offer id that is used up before its circuit exists only takes choices from the adversary.
     if !state
         .incoming_history
-        .contains(&IncomingHtlc::Routed { ticket })
+        .contains(&IncomingHtlc::Routed { offer_id })
     {
         return Vec::new();
     }
-    match state.get_forwards()[ticket] {
+    match state.get_forwards()[offer_id] {
         Forward::Unused => vec![
-            Step::Offer { ticket },
-            Step::Release { ticket },
-            Step::ForgetTicket { ticket },
+            Step::Offer { offer_id },
+            Step::Release { offer_id },
+            Step::ForgetOfferId { offer_id },
         ],
-        Forward::Offered if state.is_signed[ticket] => {
-            vec![Step::Acknowledge { ticket }, Step::Fail { ticket }]
+        Forward::Offered if state.is_signed[offer_id] => {
+            vec![Step::Acknowledge { offer_id }, Step::Fail { offer_id }]
         }
-        Forward::Offered => vec![Step::Fail { ticket }],
-        Forward::Acknowledged => vec![Step::Fulfill { ticket }, Step::Fail { ticket }],
-        Forward::Failing => vec![Step::Release { ticket }],
-        Forward::Released => vec![Step::ForgetTicket { ticket }],
+        Forward::Offered => vec![Step::Fail { offer_id }],
+        Forward::Acknowledged => vec![Step::Fulfill { offer_id }, Step::Fail { offer_id }],
+        Forward::Failing => vec![Step::Release { offer_id }],
+        Forward::Released => vec![Step::ForgetOfferId { offer_id }],
         Forward::Fulfilled => EVIDENCE_KINDS
-            .map(|evidence| Step::ForgetPreimage { ticket, evidence })
+            .map(|evidence| Step::ForgetPreimage { offer_id, evidence })
             .into(),
         Forward::ReleaseForgotten | Forward::PreimageForgotten => Vec::new(),
     }

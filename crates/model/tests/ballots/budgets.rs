@@ -29,7 +29,7 @@ fn each_weakened_binding_rule_has_a_violation() {
         (EndOfAbsentOutput, NO_FOREIGN_FEE),
         (FeeBeforeClose, NO_FOREIGN_FEE),
         (UnadmittedFee, NO_FOREIGN_FEE),
-        (PendingRoute, NO_FOREIGN_FEE),
+        (PendingCircuit, NO_FOREIGN_FEE),
         (NeededRetirement, ONE_ADMISSION),
         (WipedVoter, ONE_ADMISSION),
     ] {

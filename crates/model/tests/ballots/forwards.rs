@@ -9,7 +9,7 @@ const FOUR_VOTERS: Config = Config {
     honest_voter_count: 3,
     honest_quorum: 2,
     stalled_voter_count: 1,
-    ticket_count: 2,
+    offer_id_count: 2,
     has_timeouts: true,
     has_attached_checks: false,
     mutation: None,
@@ -25,34 +25,34 @@ const SEVEN_VOTERS: Config = Config {
     honest_voter_count: 5,
     honest_quorum: 3,
     stalled_voter_count: 2,
-    ticket_count: 1,
+    offer_id_count: 1,
     has_timeouts: true,
     has_attached_checks: false,
     mutation: None,
 };
 
-fn detect_mutation(mutation: Mutation, ticket_count: usize) {
+fn detect_mutation(mutation: Mutation, offer_id_count: usize) {
     let config = Config {
         mutation: Some(mutation),
-        ticket_count,
+        offer_id_count,
         ..FOUR_VOTERS
     };
     find_violation(config, NO_LOSS);
 }
 
 #[test]
-fn one_route_with_four_voters() {
+fn one_circuit_with_four_voters() {
     let config = Config {
-        ticket_count: 1,
+        offer_id_count: 1,
         ..FOUR_VOTERS
     };
     check_exhaustively(config, config);
 }
 
 #[test]
-fn one_route_with_attached_checks() {
+fn one_circuit_with_attached_checks() {
     let config = Config {
-        ticket_count: 1,
+        offer_id_count: 1,
         has_attached_checks: true,
         ..FOUR_VOTERS
     };
@@ -61,7 +61,7 @@ fn one_route_with_attached_checks() {
 
 #[test]
 #[ignore = "a large instance"]
-fn two_routes_with_attached_checks() {
+fn two_circuits_with_attached_checks() {
     let config = Config {
         has_attached_checks: true,
         ..WITHOUT_TIMEOUTS
@@ -70,30 +70,30 @@ fn two_routes_with_attached_checks() {
 }
 
 #[test]
-fn two_routes_without_timeouts() {
+fn two_circuits_without_timeouts() {
     check_exhaustively(WITHOUT_TIMEOUTS, WITHOUT_TIMEOUTS);
 }
 
 #[test]
 #[ignore = "a large instance"]
-fn two_routes_with_four_voters() {
+fn two_circuits_with_four_voters() {
     check_exhaustively(FOUR_VOTERS, FOUR_VOTERS);
 }
 
 #[test]
 #[ignore = "a large instance"]
-fn one_route_with_seven_voters() {
+fn one_circuit_with_seven_voters() {
     check_exhaustively(SEVEN_VOTERS, SEVEN_VOTERS);
 }
 
 #[test]
-fn no_route_deadline() {
-    detect_mutation(Mutation::NoRouteDeadline, 1);
+fn no_circuit_deadline() {
+    detect_mutation(Mutation::NoCircuitDeadline, 1);
 }
 
 #[test]
-fn no_pending_routes() {
-    detect_mutation(Mutation::NoPendingRoutes, 1);
+fn no_pending_circuits() {
+    detect_mutation(Mutation::NoPendingCircuits, 1);
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn no_preimage_retention() {
 fn k_honest_views_that_lag_by_a_contest_delay() {
     let config = Config {
         stalled_voter_count: 2,
-        ticket_count: 1,
+        offer_id_count: 1,
         ..FOUR_VOTERS
     };
     find_violation(config, NO_LOSS);

@@ -17,7 +17,7 @@ pub const MERGED_INVALID: Step = &[StoreSecret, InvalidHold, Revoke];
 pub const PLAIN_HOLD: Step = &[Hold(Fail)];
 pub const PLAIN_REVOKE: Step = &[Revoke];
 pub const PLAIN_SECRET: Step = &[StoreSecret];
-/// Stands for every step that changes no commitment, such as a route or a ticket.
+/// Stands for every step that changes no commitment, such as a circuit or an offer id.
 pub const EMPTY: Step = &[];
 
 /// One sequence number with every kind of sibling.

@@ -42,10 +42,13 @@ fn each_changed_rule_of_the_history_has_a_violation() {
     use standby_history::{Config, EXACT_AFTER_MERGE, EXACT_WHILE_ATTACHED, Mutation};
     for (mutation, property) in [
         (Mutation::NoWaitForPreviousStep, EXACT_WHILE_ATTACHED),
-        (Mutation::NoWaitAfterOutdatedNote, EXACT_WHILE_ATTACHED),
-        (Mutation::NoteFromParentState, EXACT_WHILE_ATTACHED),
+        (
+            Mutation::NoWaitAfterOutdatedStepMetadata,
+            EXACT_WHILE_ATTACHED,
+        ),
+        (Mutation::StepMetadataFromParentState, EXACT_WHILE_ATTACHED),
         (Mutation::NoWaitForStandbyHistory, EXACT_WHILE_ATTACHED),
-        (Mutation::MergeWithoutNotes, EXACT_AFTER_MERGE),
+        (Mutation::MergeWithoutStepMetadata, EXACT_AFTER_MERGE),
     ] {
         let mutation = Some(mutation);
         find_violation(

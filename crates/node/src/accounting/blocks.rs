@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{ANCHOR_SAT, OutputKind, Side};
-use lnquorum_ledger::{Follower, LedgerView, RpcError};
+use lnquorum_ledger::{ChainTracker, LedgerView, RpcError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Channel, Phase, Slot, SlotState};
 
@@ -121,7 +121,7 @@ struct Scanner {
 /// Records each block that reaches `confirmation_depth`. Fails if the stored state cannot be read.
 pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
     let (height, outputs, first_tip) = node.accounting.store.run_blocking(read_progress).await?;
-    let mut changes = node.follower.subscribe_changes();
+    let mut changes = node.chain_tracker.subscribe_changes();
     let mut scanner = Scanner {
         node,
         outputs,
@@ -168,7 +168,7 @@ impl Scanner {
             (!output.is_anchor()).then(|| handle.setup.context.parameters().funding_outpoint)
         }));
         if !outpoints.is_empty() {
-            let look_up = self.node.follower.wait_for_outpoints(&outpoints);
+            let look_up = self.node.chain_tracker.wait_for_outpoints(&outpoints);
             drop(tokio::time::timeout(CLOSE_LOOK_UP_TIMEOUT, look_up).await);
             for (Consensus(outpoint), output) in self.outputs.clone() {
                 if let Some(owner) = self.identify_owner(output.owner) {
@@ -185,7 +185,7 @@ impl Scanner {
         let outpoint = handle.setup.context.parameters().funding_outpoint;
         let commitment = self
             .node
-            .follower
+            .chain_tracker
             .get_spend(&outpoint)
             .into_found()?
             .transaction;
@@ -199,11 +199,11 @@ impl Scanner {
     /// Begins the history again if a reorganization has replaced its first block. Only the opening
     /// balances and the closes before them are recorded then.
     async fn replace_stale_first_tip(&mut self, height: &mut u32) -> Result<(), RpcError> {
-        let follower = &self.node.follower;
-        if self.first_tip.is_none() || follower.get_height() < Some(*height) {
+        let chain_tracker = &self.node.chain_tracker;
+        if self.first_tip.is_none() || chain_tracker.get_height() < Some(*height) {
             return Ok(());
         }
-        let hash = follower.get_rpc().get_block_hash(*height).await?;
+        let hash = chain_tracker.get_rpc().get_block_hash(*height).await?;
         let Some(stale) = self.first_tip.take_if(|tip| tip.hash.0 != hash) else {
             return Ok(());
         };
@@ -218,28 +218,30 @@ impl Scanner {
         Ok(())
     }
 
-    /// Starts the history at the follower's tip, and returns that height.
+    /// Starts the history at the chain tracker's tip, and returns that height.
     async fn record_opening_balances(&mut self) -> u32 {
         let node = self.node.clone();
-        let (follower, cluster) = (&node.follower, node.client.cluster());
+        let (chain_tracker, cluster) = (&node.chain_tracker, node.client.cluster());
         let ((height, hash), accounts, closes) = loop {
-            follower.wait_until_synced().await;
-            let tip = follower.get_tip();
+            chain_tracker.wait_until_synced().await;
+            let tip = chain_tracker.get_tip();
             let accounts = ACCOUNTS.map(|(accounts, kind)| {
-                let outputs = (accounts.iter())
-                    .flat_map(|&account| follower.list_wallet_outputs(cluster.get_script(account)));
+                let outputs = (accounts.iter()).flat_map(|&account| {
+                    chain_tracker.list_wallet_outputs(cluster.get_script(account))
+                });
                 (kind, Vec::from_iter(outputs))
             });
-            let closes = Vec::from_iter(follower.list_spent_outpoints().into_iter().filter_map(
-                |outpoint| {
-                    let state = self.find_channel(outpoint)?;
-                    Some((
-                        outpoint,
-                        list_unspent_close_outputs(follower, &state, outpoint),
-                    ))
-                },
-            ));
-            if let Some(tip) = tip.filter(|_| follower.get_tip() == tip) {
+            let closes =
+                Vec::from_iter(chain_tracker.list_spent_outpoints().into_iter().filter_map(
+                    |outpoint| {
+                        let state = self.find_channel(outpoint)?;
+                        Some((
+                            outpoint,
+                            list_unspent_close_outputs(chain_tracker, &state, outpoint),
+                        ))
+                    },
+                ));
+            if let Some(tip) = tip.filter(|_| chain_tracker.get_tip() == tip) {
                 break (tip, accounts, closes);
             }
         };
@@ -282,17 +284,17 @@ impl Scanner {
     }
 
     async fn scan_new_blocks(&mut self, height: &mut u32) -> Result<(), RpcError> {
-        let follower = self.node.follower.clone();
+        let chain_tracker = self.node.chain_tracker.clone();
         let depth = self.node.client.get_settings().limits.confirmation_depth;
         loop {
             // Read first, so that the first tip is checked at this depth or more.
-            let tip_height = follower.get_height();
+            let tip_height = chain_tracker.get_height();
             self.replace_stale_first_tip(height).await?;
             if tip_height < Some(height.saturating_add(depth.max(1))) {
                 return Ok(());
             }
-            let hash = follower.get_rpc().get_block_hash(*height + 1).await?;
-            let block = follower.get_rpc().get_block(hash).await?;
+            let hash = chain_tracker.get_rpc().get_block_hash(*height + 1).await?;
+            let block = chain_tracker.get_rpc().get_block(hash).await?;
             if self.first_tip.take().is_some() {
                 (self.writes).push(encode_write(FIRST_TIP_TABLE, (), None::<()>));
             }
@@ -485,7 +487,7 @@ impl Scanner {
                 .lock()
                 .contains_key(&state.slot)
         {
-            let earlier = self.node.follower.get_spend(&outpoint).into_found();
+            let earlier = self.node.chain_tracker.get_spend(&outpoint).into_found();
             let close = spend.or(earlier.as_ref().map(|spend| &*spend.transaction))?;
             verify_funding_spend(close, &channel.setup.context.build_funding_output())?;
         }
@@ -589,11 +591,11 @@ fn identify_commitment(state: &SlotState, commitment: &Transaction) -> Option<Si
 
 /// Lists the unspent outputs of the commitment that spends `funding_outpoint`, and of its HTLC transactions.
 fn list_unspent_close_outputs(
-    follower: &Follower,
+    chain_tracker: &ChainTracker,
     state: &SlotState,
     funding_outpoint: OutPoint,
 ) -> Vec<(OutPoint, Output)> {
-    let Some(commitment) = (follower.get_spend(&funding_outpoint).into_found())
+    let Some(commitment) = (chain_tracker.get_spend(&funding_outpoint).into_found())
         .map(|spend| spend.transaction)
         .filter(|transaction| has_commitment_sequence(transaction))
     else {
@@ -605,7 +607,7 @@ fn list_unspent_close_outputs(
     );
     let find_unspent_output = |(vout, output): (u32, &TxOut)| {
         let outpoint = OutPoint { txid, vout };
-        let Some(spend) = follower
+        let Some(spend) = chain_tracker
             .get_spend(&outpoint)
             .into_found()
             .map(|spend| spend.transaction)
@@ -618,7 +620,7 @@ fn list_unspent_close_outputs(
             })?;
         let outpoint = OutPoint::new(spend.compute_txid(), index);
         let owner = owner.get_second_stage()?;
-        (follower.get_spend(&outpoint).into_found().is_none()).then_some((
+        (chain_tracker.get_spend(&outpoint).into_found().is_none()).then_some((
             outpoint,
             owner,
             output.value,

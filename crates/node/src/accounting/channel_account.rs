@@ -165,7 +165,7 @@ impl Accounting {
             (0, 0) if !self.inherited_slots.lock().contains_key(&slot) => EntryKind::ChannelOpen,
             _ => EntryKind::OpeningBalance,
         };
-        // After a crash, the first entry must still precede those in the note.
+        // After a crash, the first entry must still precede those in the step metadata.
         let times_s = (settlements.iter()).map(|entry| u64::from_be_bytes(entry.key.time_s));
         let entry = Entry::new(
             times_s.fold(time_s, u64::min),

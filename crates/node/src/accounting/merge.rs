@@ -40,7 +40,7 @@ pub(crate) fn list_mergeable_entries(store: &PaymentStore, number: u64) -> io::R
     Ok(entries)
 }
 
-/// Keeps those of `entries`, which come from notes, that the history in `store` does not cover. It blocks on the disk.
+/// Keeps those of `entries`, which come from step metadata, that the history in `store` does not cover. It blocks on the disk.
 pub(crate) fn select_unrecorded_entries(
     store: &PaymentStore,
     entries: Vec<Entry>,

@@ -1,7 +1,7 @@
 //! The history of every balance.
 //!
 //! Channels and the block scanner queue entries in memory, and one task commits the queue each
-//! second. After a crash both queue the uncommitted entries again: a channel from its logged note,
+//! second. After a crash both queue the uncommitted entries again: a channel from its logged step metadata,
 //! and the scanner from its stored height.
 
 mod blocks;
@@ -148,7 +148,7 @@ impl Accounting {
         self.shared_number.store(number, Ordering::Relaxed);
     }
 
-    /// Sets the last batch of an attached standby. Until it has a batch, the notes keep that batch's entries.
+    /// Sets the last batch of an attached standby. Until it has a batch, the step metadata keeps that batch's entries.
     pub(crate) fn set_standby_batch(&self, number: Option<u64>) {
         let batch_count =
             number.map_or(u64::MAX, |number| number.saturating_sub(self.first_number));

@@ -13,12 +13,12 @@ use tokio::time::Instant;
 use super::queues::{QueuedMessage, UpdateBatch};
 use super::session::Session;
 use super::{ChannelTask, Interruption, get_channel};
-use crate::load::{AdmissionTicket, Demand};
+use crate::load::{AdmissionOfferId, Demand};
 
 /// A session's state in the admission queue.
 #[derive(Default)]
 pub(super) struct Admission {
-    ticket: Option<AdmissionTicket>,
+    offer_id: Option<AdmissionOfferId>,
     /// When the channel last left the queue.
     waited_until: Option<Instant>,
     /// The id of the peer's first HTLC whose arrival is not counted.
@@ -39,13 +39,13 @@ impl ChannelTask {
             return self.advance_updates().await;
         };
         let admission = &mut session.admission;
-        let mut ticket = None;
+        let mut offer_id = None;
         if let Some(demand) = demand {
-            if admission.ticket.is_none() {
-                ticket = load.try_admit();
+            if admission.offer_id.is_none() {
+                offer_id = load.try_admit();
             }
-            if ticket.is_none() {
-                let queued = admission.ticket.get_or_insert_with(|| {
+            if offer_id.is_none() {
+                let queued = admission.offer_id.get_or_insert_with(|| {
                     let handle = self.handle.clone();
                     load.request_admission(demand, Box::new(move || handle.wake_task()))
                 });
@@ -54,12 +54,12 @@ impl ChannelTask {
                 }
             }
         }
-        if let Some(queued) = admission.ticket.take() {
+        if let Some(queued) = admission.offer_id.take() {
             admission.waited_until = Some(Instant::now());
-            ticket = Some(queued.leave_queue());
+            offer_id = Some(queued.leave_queue());
         }
         // Held during the update, so that no other channel is admitted in its place.
-        let _ticket = ticket.or_else(|| has_work.then(|| load.force_admission()));
+        let _offer_id = offer_id.or_else(|| has_work.then(|| load.force_admission()));
         self.decide_htlcs();
         self.advance_updates().await
     }

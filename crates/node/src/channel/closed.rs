@@ -41,7 +41,7 @@ impl ChannelTask {
         self.mark_rebuilt();
         // With an unspent funding output, the step would compete with the votes for our own close.
         let outpoint = self.get_channel().parameters().funding_outpoint;
-        if can_step && self.node.follower.is_known_spent(&outpoint) {
+        if can_step && self.node.chain_tracker.is_known_spent(&outpoint) {
             client.spawn_ownership_step(slot);
         }
         let mut unanswered_connection = None;
@@ -59,7 +59,7 @@ impl ChannelTask {
                 let operations = self
                     .offers
                     .iter()
-                    .map(|queued| Operation::CancelTicket(queued.offer.route.ticket))
+                    .map(|queued| Operation::CancelOfferId(queued.offer.circuit.offer_id))
                     .collect();
                 let step = Box::pin(self.submit_step(operations, None));
                 can_step = allows_next_step(timeout(STEP_TIMEOUT, step).await);
@@ -72,13 +72,13 @@ impl ChannelTask {
                 for queued in released {
                     self.node.report_outcome(
                         self.handle.slot,
-                        queued.offer.route.ticket,
+                        queued.offer.circuit.offer_id,
                         queued.offer.backing,
                         Outcome::Released(*evidence),
                     );
                 }
             }
-            self.drop_all_tickets();
+            self.drop_all_offer_ids();
             // A funder that gives up sends `error`, and then there is no output to close.
             if self.is_awaiting_funding() && self.close_evidence.is_none() {
                 ledger_changes = Some(self.node.ledger_changes.subscribe());
@@ -105,11 +105,11 @@ impl ChannelTask {
         let outpoint = self.get_channel().parameters().funding_outpoint;
         if self
             .node
-            .follower
+            .chain_tracker
             .get_unspent_output(&outpoint)
             .into_found()
             .is_none()
-            || self.node.follower.is_known_spent(&outpoint)
+            || self.node.chain_tracker.is_known_spent(&outpoint)
             || crate::control::closing::is_close_requested(&self.node, self.handle.slot, true)
         {
             return false;
@@ -196,13 +196,13 @@ fn is_failed_by_close(offer: &Offer, is_resolved: bool) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use lnquorum_protocol::{Route, Source};
+    use lnquorum_protocol::{IncomingHtlcId, PaymentCircuit};
 
     use super::*;
 
     #[test]
     fn resumed_payment_fails_only_once_its_closed_channel_is_resolved() {
-        let forward = Backing::Forward(Source {
+        let forward = Backing::Forward(IncomingHtlcId {
             slot: 2,
             htlc_id: 0,
         });
@@ -217,9 +217,9 @@ mod tests {
             (forward, None, true),
         ] {
             let offer = Offer {
-                route: Route {
+                circuit: PaymentCircuit {
                     slot: 1,
-                    ticket: 0,
+                    offer_id: 0,
                     amount_msat: 1,
                     cltv_expiry: 1,
                 },

@@ -11,7 +11,7 @@ use lnquorum_ledger::RpcError;
 use lnquorum_onchain::tracker::{ConflictPolicy, Restoration, SpendOwner, TrackedSpend};
 use parking_lot::Mutex;
 
-use super::{Annotation, ChannelHandle, ChannelTask, Interruption};
+use super::{ChannelHandle, ChannelMetadata, ChannelTask, Interruption};
 use crate::control::ControlError;
 
 /// The owner of the stored closing transactions.
@@ -67,10 +67,10 @@ impl ChannelTask {
             tracing::warn!(channel_id = %self.handle.id, %error, "the ledger did not accept a replacement of the closing transaction");
             return Ok(());
         }
-        Annotation::update(&self.node.client, self.handle.slot, |annotation| {
+        ChannelMetadata::update(&self.node.client, self.handle.slot, |channel_metadata| {
             let stored = closer.select(
-                &mut annotation.local_closing,
-                &mut annotation.remote_closing,
+                &mut channel_metadata.local_closing,
+                &mut channel_metadata.remote_closing,
             );
             let stored_fee_sat =
                 (stored.as_ref()).map(|stored| self.compute_closing_fee_sat(&stored.0));
@@ -89,8 +89,11 @@ impl ChannelTask {
         if self.closing_broadcast.is_some() {
             return;
         }
-        let annotation = Annotation::load(&self.node.client, self.handle.slot);
-        let stored = [annotation.remote_closing, annotation.local_closing];
+        let channel_metadata = ChannelMetadata::load(&self.node.client, self.handle.slot);
+        let stored = [
+            channel_metadata.remote_closing,
+            channel_metadata.local_closing,
+        ];
         let mut transactions = Vec::from_iter(stored.into_iter().flatten().map(|stored| stored.0));
         transactions.sort_by_key(|transaction| Reverse(self.compute_closing_fee_sat(transaction)));
         let fees_sat = (transactions.iter()).map(|transaction| {

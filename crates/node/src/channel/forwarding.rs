@@ -1,8 +1,8 @@
 //! Both halves of a forward.
 //!
-//! The incoming channel allocates a ticket of the outgoing one, certifies the route, and sends an
+//! The incoming channel allocates an offer id of the outgoing one, certifies the circuit, and sends an
 //! [`Offer`] once its HTLC is irrevocable and has its budgets. The outgoing channel answers with an [`Outcome`], and
-//! keeps the evidence for it until the incoming channel drops the ticket.
+//! keeps the evidence for it until the incoming channel drops the offer id.
 
 use std::collections::btree_map::Entry;
 use std::collections::{HashMap, HashSet};
@@ -14,44 +14,48 @@ use lnquorum_channel::{Htlc, Side};
 use lnquorum_client::{Client, ClientError, HtlcRefusal};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Channel, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Slot, Source,
-    Ticket,
+    Backing, Channel, Evidence, IncomingHtlcId, LiveHtlc, OfferId, Operation,
+    PADDING_HTLC_PAYMENT_HASH, PaymentCircuit, Slot,
 };
 use tokio::time::Instant;
 
 use super::handle::OFFER_TIMEOUT;
-use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
+use super::step_metadata::Instruction;
 use super::terms::get_expiry_gap_blocks;
 use super::{ChannelHandle, ChannelTask, Input, Offer, Outcome, get_channel};
 use crate::failure_reason::{FailureReason, select_failure_code};
 use crate::node::{check_offer_expiry, is_expiry_too_soon};
-use crate::stalled_routes::cancel_ticket;
+use crate::stalled_circuits::cancel_offer_id;
 
 /// The node's threshold for a forward that is worth claiming, relative to the devices'. Their fee
 /// estimates can be higher than its own.
 const CLAIMABLE_THRESHOLD_PERCENT: u64 = 125;
-/// Blocks from the tip to the expiry of a probe.
-const PROBE_EXPIRY_BLOCKS: u32 = 144;
+/// Blocks from the tip to the expiry of a padding HTLC.
+const PADDING_HTLC_EXPIRY_BLOCKS: u32 = 144;
 
 /// What has been started for an incoming HTLC.
-pub(super) struct RouteEntry {
-    /// The route whose ticket this channel retains; `None` if the HTLC pays an invoice.
-    route: Option<Route>,
+pub(super) struct CircuitEntry {
+    /// The circuit whose offer id this channel retains; `None` if the HTLC pays an invoice.
+    circuit: Option<PaymentCircuit>,
     /// Whether the outgoing channel, or the invoice, has been told.
     is_dispatched: bool,
 }
 
 /// The incoming half.
 impl ChannelTask {
-    /// Allocates the route that `instruction` asks for, or decides to fail `htlc`.
-    pub(super) fn select_route(&mut self, htlc: &Htlc, instruction: Instruction) -> Option<Route> {
-        let result = self.allocate_route(htlc, instruction);
+    /// Allocates the circuit that `instruction` asks for, or decides to fail `htlc`.
+    pub(super) fn select_circuit(
+        &mut self,
+        htlc: &Htlc,
+        instruction: Instruction,
+    ) -> Option<PaymentCircuit> {
+        let result = self.allocate_circuit(htlc, instruction);
         match result {
-            Ok(route) => drop(self.routes.insert(
+            Ok(circuit) => drop(self.circuits.insert(
                 htlc.id,
-                RouteEntry {
-                    route: Some(route),
+                CircuitEntry {
+                    circuit: Some(circuit),
                     is_dispatched: false,
                 },
             )),
@@ -97,26 +101,30 @@ impl ChannelTask {
 
     fn find_outgoing_channel(&self, htlc_id: u64) -> Option<Arc<ChannelHandle>> {
         let registry = &self.node.registry;
-        match self.note.onions.instructions.get(&htlc_id) {
+        match self.step_metadata.onions.instructions.get(&htlc_id) {
             Some(Instruction::Forward(payload, _)) => {
                 registry.find_by_alias(payload.short_channel_id)
             }
-            _ => registry.find_by_slot(self.routes.get(&htlc_id)?.route?.slot),
+            _ => registry.find_by_slot(self.circuits.get(&htlc_id)?.circuit?.slot),
         }
     }
 
-    /// Drops the routes that a step which was not accepted has left for the peer's new HTLCs. After a
+    /// Drops the circuits that a step which was not accepted has left for the peer's new HTLCs. After a
     /// reconnection, the peer can give their ids to other HTLCs.
-    pub(super) fn drop_unheld_routes(&mut self) {
-        let unheld = (self.routes).split_off(&get_channel(&self.state).next_remote_htlc_id);
-        for route in unheld.into_values().filter_map(|entry| entry.route) {
-            if let Some(outgoing) = self.node.registry.find_by_slot(route.slot) {
-                outgoing.drop_ticket(route.ticket);
+    pub(super) fn drop_unheld_circuits(&mut self) {
+        let unheld = (self.circuits).split_off(&get_channel(&self.state).next_remote_htlc_id);
+        for circuit in unheld.into_values().filter_map(|entry| entry.circuit) {
+            if let Some(outgoing) = self.node.registry.find_by_slot(circuit.slot) {
+                outgoing.drop_offer_id(circuit.offer_id);
             }
         }
     }
 
-    fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, HtlcRefusal> {
+    fn allocate_circuit(
+        &self,
+        htlc: &Htlc,
+        instruction: Instruction,
+    ) -> Result<PaymentCircuit, HtlcRefusal> {
         let ForwardPayload {
             short_channel_id,
             amount_msat,
@@ -131,9 +139,9 @@ impl ChannelTask {
                 return Err(HtlcRefusal::InvalidPacket);
             }
         };
-        // A step that was not accepted has left its route behind.
-        if let Some(route) = self.routes.get(&htlc.id).and_then(|entry| entry.route) {
-            return Ok(route);
+        // A step that was not accepted has left its circuit behind.
+        if let Some(circuit) = self.circuits.get(&htlc.id).and_then(|entry| entry.circuit) {
+            return Ok(circuit);
         }
         if self.has_admission_timed_out(htlc.id) {
             return Err(HtlcRefusal::AdmissionTimeout);
@@ -197,7 +205,7 @@ impl ChannelTask {
         if !(self.node.fee_policies).is_fee_sufficient(outgoing.id, amount_msat, fee_msat) {
             return refuse_fee(HtlcRefusal::FeeInsufficient);
         }
-        if exceeds_stake(get_channel(&outgoing.get_state()), amount_msat) {
+        if exceeds_value_at_risk(get_channel(&outgoing.get_state()), amount_msat) {
             return Err(HtlcRefusal::OfferCancelled);
         }
         (self
@@ -208,9 +216,9 @@ impl ChannelTask {
             ClientError::Rejected(refusal) => HtlcRefusal::from_rejection(&refusal),
             _ => HtlcRefusal::ChannelNotReady,
         })?;
-        Ok(Route {
+        Ok(PaymentCircuit {
             slot: outgoing.slot,
-            ticket: outgoing.allocate_ticket()?,
+            offer_id: outgoing.allocate_offer_id()?,
             amount_msat,
             cltv_expiry,
         })
@@ -222,7 +230,7 @@ impl ChannelTask {
         let funding = client.get_state(slot).and_then(|state| {
             let outpoint = state.channel.as_ref()?.parameters().funding_outpoint;
             self.node
-                .follower
+                .chain_tracker
                 .get_unspent_output(&outpoint)
                 .into_found()
         });
@@ -233,11 +241,14 @@ impl ChannelTask {
     /// one of `amount_msat`. A close loses them like dust.
     fn check_unclaimable_forwards(&self, amount_msat: u64) -> Result<(), HtlcRefusal> {
         let limits = &self.node.client.get_settings().limits;
-        let min_claimable_sat = limits.compute_min_claimable_sat(self.node.follower.get_feerate());
+        let min_claimable_sat =
+            limits.compute_min_claimable_sat(self.node.chain_tracker.get_feerate());
         let threshold_sat = min_claimable_sat.saturating_mul(CLAIMABLE_THRESHOLD_PERCENT) / 100;
         let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < threshold_sat;
-        let routes = self.routes.values().filter_map(|entry| entry.route);
-        let amounts = routes.map(|route| route.amount_msat).filter(is_unclaimable);
+        let circuits = self.circuits.values().filter_map(|entry| entry.circuit);
+        let amounts = circuits
+            .map(|circuit| circuit.amount_msat)
+            .filter(is_unclaimable);
         if is_unclaimable(&amount_msat)
             && (amount_msat + amounts.sum::<u64>()).div_ceil(1000) > limits.max_dust_exposure_sat
         {
@@ -279,10 +290,10 @@ impl ChannelTask {
 
     /// Gives a released forward a failure reason, unless the next peer has.
     fn blame_outgoing_channel(&self, htlc_id: u64) {
-        let Some(route) = self.routes.get(&htlc_id).and_then(|entry| entry.route) else {
+        let Some(circuit) = self.circuits.get(&htlc_id).and_then(|entry| entry.circuit) else {
             return;
         };
-        let outgoing = self.node.registry.find_by_slot(route.slot);
+        let outgoing = self.node.registry.find_by_slot(circuit.slot);
         let code = match outgoing.is_none_or(|outgoing| outgoing.is_ending()) {
             true => FailureCode::PERMANENT_CHANNEL_FAILURE,
             false => FailureCode::TEMPORARY_CHANNEL_FAILURE,
@@ -291,10 +302,10 @@ impl ChannelTask {
     }
 
     /// An unrouted HTLC of an earlier process can be a forward whose instruction is lost. The payee's
-    /// permanent failure would stop its sender from trying another route.
+    /// permanent failure would stop its sender from trying another circuit.
     fn discard_unfounded_reason(&self, htlc_id: u64) {
         if htlc_id < self.first_received_htlc_id
-            && (self.routes.get(&htlc_id)).is_some_and(|entry| entry.route.is_none())
+            && (self.circuits.get(&htlc_id)).is_some_and(|entry| entry.circuit.is_none())
             && let Entry::Occupied(reason) =
                 self.handle.shared.lock().failure_reasons.entry(htlc_id)
             && matches!(reason.get(), FailureReason::Plain(failure) if failure.code == FailureCode::INCORRECT_OR_UNKNOWN_PAYMENT_DETAILS)
@@ -315,15 +326,15 @@ impl ChannelTask {
             .collect();
 
         let registry = &self.node.registry;
-        self.routes.retain(|id, entry| {
+        self.circuits.retain(|id, entry| {
             let is_current = incoming
                 .get(id)
-                .is_some_and(|live| live.get_route() == entry.route);
+                .is_some_and(|live| live.get_circuit() == entry.circuit);
             if !is_current
-                && let Some(route) = entry.route
-                && let Some(outgoing) = registry.find_by_slot(route.slot)
+                && let Some(circuit) = entry.circuit
+                && let Some(outgoing) = registry.find_by_slot(circuit.slot)
             {
-                outgoing.drop_ticket(route.ticket);
+                outgoing.drop_offer_id(circuit.offer_id);
             }
             is_current
         });
@@ -337,85 +348,90 @@ impl ChannelTask {
             self.dispatch_incoming(live, channel.is_irrevocable(live));
         }
 
-        self.reconcile_onions(|id| incoming.get(&id).map(|live| live.get_route()));
+        self.reconcile_onions(|id| incoming.get(&id).map(|live| live.get_circuit()));
         let taken: Vec<_> = self
             .offers
             .extract_if(.., |queued| {
-                !channel.tickets.is_unused(queued.offer.route.ticket)
+                !channel.offer_ids.is_unused(queued.offer.circuit.offer_id)
             })
             .collect();
         taken.iter().for_each(|queued| {
-            self.report_known_outcome(queued.offer.route.ticket, queued.offer.backing)
+            self.report_known_outcome(queued.offer.circuit.offer_id, queued.offer.backing)
         });
     }
 
-    /// Retains the ticket of an incoming HTLC and, once it is irrevocable, passes it on.
+    /// Retains the offer id of an incoming HTLC and, once it is irrevocable, passes it on.
     fn dispatch_incoming(&mut self, live: &LiveHtlc, is_irrevocable: bool) {
-        let (htlc, route) = (&live.htlc, live.get_route());
+        let (htlc, circuit) = (&live.htlc, live.get_circuit());
         if self
-            .routes
+            .circuits
             .get(&htlc.id)
             .is_some_and(|entry| entry.is_dispatched)
         {
             return;
         }
-        let source = Source {
+        let incoming_htlc_id = IncomingHtlcId {
             slot: self.handle.slot,
             htlc_id: htlc.id,
         };
-        let instruction = self.note.onions.instructions.get(&htlc.id);
+        let instruction = self.step_metadata.onions.instructions.get(&htlc.id);
         let is_due = is_irrevocable && live.removal.is_none();
-        if let Some(route) = route {
-            self.routes.insert(
+        if let Some(circuit) = circuit {
+            self.circuits.insert(
                 htlc.id,
-                RouteEntry {
-                    route: Some(route),
+                CircuitEntry {
+                    circuit: Some(circuit),
                     is_dispatched: is_due,
                 },
             );
-            let Some(outgoing) = self.node.registry.find_by_slot(route.slot) else {
+            let Some(outgoing) = self.node.registry.find_by_slot(circuit.slot) else {
                 return;
             };
-            outgoing.retain_ticket(route.ticket);
+            outgoing.retain_offer_id(circuit.offer_id);
             if is_due {
                 let onion = match instruction {
                     Some(Instruction::Forward(_, onion)) => Some(onion.clone()),
                     _ => None,
                 };
                 let offer = Offer {
-                    route,
-                    backing: Backing::Forward(source),
+                    circuit,
+                    backing: Backing::Forward(incoming_htlc_id),
                     payment_hash: htlc.payment_hash,
                     onion,
                 };
-                send_backed_offer(&self.node.client, outgoing, source, Box::new(offer));
+                send_backed_offer(
+                    &self.node.client,
+                    outgoing,
+                    incoming_htlc_id,
+                    Box::new(offer),
+                );
             }
         } else if is_due && instruction.is_none() && !self.resolutions.contains_key(&htlc.id) {
-            self.routes.insert(
+            self.circuits.insert(
                 htlc.id,
-                RouteEntry {
-                    route: None,
+                CircuitEntry {
+                    circuit: None,
                     is_dispatched: true,
                 },
             );
-            // An outdated note can have the payload of another HTLC with this id.
-            let payload = (self.note.onions.final_payloads.get(&htlc.id))
+            // Outdated step metadata can have the payload of another HTLC with this id.
+            let payload = (self.step_metadata.onions.final_payloads.get(&htlc.id))
                 .filter(|payload| payload.amount_msat <= htlc.amount_msat);
             crate::invoices::receive_part(&self.node, &self.state, htlc, payload);
         }
     }
 
-    /// Lets the outgoing channels cancel or forget the tickets of a channel that fails no more HTLCs.
-    pub(super) fn drop_all_tickets(&mut self) {
-        for (htlc_id, entry) in std::mem::take(&mut self.routes) {
-            let Some(route) = entry.route else {
+    /// Lets the outgoing channels cancel or forget the offer ids of a channel that fails no more HTLCs.
+    pub(super) fn drop_all_offer_ids(&mut self) {
+        for (htlc_id, entry) in std::mem::take(&mut self.circuits) {
+            let Some(circuit) = entry.circuit else {
                 continue;
             };
             if let Some(live) = self.get_channel().find_htlc(Side::Remote, htlc_id) {
-                cancel_ticket(&self.node, self.handle.slot, live, route);
+                cancel_offer_id(&self.node, self.handle.slot, live, circuit);
             }
-            if let Some(outgoing) = self.node.registry.find_by_slot(route.slot) {
-                outgoing.drop_ticket(route.ticket);
+            if let Some(outgoing) = self.node.registry.find_by_slot(circuit.slot) {
+                outgoing.drop_offer_id(circuit.offer_id);
             }
         }
     }
@@ -424,13 +440,13 @@ impl ChannelTask {
 /// The outgoing half.
 impl ChannelTask {
     pub(super) fn receive_offer(&mut self, offer: Offer) {
-        let ticket = offer.route.ticket;
-        if !self.get_channel().tickets.is_unused(ticket) {
-            self.report_known_outcome(ticket, offer.backing);
+        let offer_id = offer.circuit.offer_id;
+        if !self.get_channel().offer_ids.is_unused(offer_id) {
+            self.report_known_outcome(offer_id, offer.backing);
         } else if self
             .offers
             .iter()
-            .all(|queued| queued.offer.route.ticket != ticket)
+            .all(|queued| queued.offer.circuit.offer_id != offer_id)
         {
             self.offers.push(QueuedOffer {
                 offer,
@@ -439,24 +455,24 @@ impl ChannelTask {
         }
     }
 
-    /// Reports what the state has on a used ticket, unless its HTLC is still pending.
-    fn report_known_outcome(&self, ticket: Ticket, backing: Backing) {
+    /// Reports what the state has on a used offer id, unless its HTLC is still pending.
+    fn report_known_outcome(&self, offer_id: OfferId, backing: Backing) {
         let channel = self.get_channel();
-        let outcome = if let Some(live) = channel.find_offered_htlc(ticket) {
+        let outcome = if let Some(live) = channel.find_offered_htlc(offer_id) {
             let Some((lnquorum_protocol::Outcome::Fulfilled(preimage), _)) = live.removal else {
                 return;
             };
             Outcome::Fulfilled(preimage)
         } else if let Some(fulfillment) = channel
-            .tickets
+            .offer_ids
             .fulfilled
             .iter()
-            .find(|fulfillment| fulfillment.ticket == ticket)
+            .find(|fulfillment| fulfillment.offer_id == offer_id)
         {
             Outcome::Fulfilled(fulfillment.preimage)
-        } else if let Some(&preimage) = self.note.payment_preimages.get(&ticket) {
+        } else if let Some(&preimage) = self.step_metadata.payment_preimages.get(&offer_id) {
             Outcome::Fulfilled(preimage)
-        } else if channel.tickets.released.contains(&ticket)
+        } else if channel.offer_ids.released.contains(&offer_id)
             || matches!(backing, Backing::Forward(_))
         {
             Outcome::Released(Evidence::Certified)
@@ -464,16 +480,16 @@ impl ChannelTask {
             Outcome::Forgotten
         };
         self.node
-            .report_outcome(self.handle.slot, ticket, backing, outcome);
+            .report_outcome(self.handle.slot, offer_id, backing, outcome);
     }
 
     /// Repeats the stored preimages, which a closed incoming channel does not ask for.
     pub(super) fn report_stored_outcomes(&self) {
-        for fulfillment in &self.get_channel().tickets.fulfilled {
+        for fulfillment in &self.get_channel().offer_ids.fulfilled {
             self.node.report_outcome(
                 self.handle.slot,
-                fulfillment.ticket,
-                Backing::Forward(fulfillment.source),
+                fulfillment.offer_id,
+                Backing::Forward(fulfillment.incoming_htlc_id),
                 Outcome::Fulfilled(fulfillment.preimage),
             );
         }
@@ -482,23 +498,23 @@ impl ChannelTask {
     /// Reports each offered HTLC of `previous` that has left the state, unless its fulfillment was
     /// known. The two states can be any number of steps apart.
     pub(super) fn report_finished_htlcs(&self, previous: &Channel) {
-        let live_tickets: HashSet<_> =
-            (iter_offered_htlcs(self.get_channel()).map(|(_, (ticket, _))| ticket)).collect();
-        for (live, (ticket, backing)) in iter_offered_htlcs(previous) {
-            if live_tickets.contains(&ticket) || live.is_fulfilled() {
+        let live_offer_ids: HashSet<_> =
+            (iter_offered_htlcs(self.get_channel()).map(|(_, (offer_id, _))| offer_id)).collect();
+        for (live, (offer_id, backing)) in iter_offered_htlcs(previous) {
+            if live_offer_ids.contains(&offer_id) || live.is_fulfilled() {
                 continue;
             }
             if live.removal.is_some() || previous.replaced_htlcs.contains(live) {
                 let outcome = Outcome::Released(Evidence::Certified);
-                (self.node).report_outcome(self.handle.slot, ticket, backing, outcome);
+                (self.node).report_outcome(self.handle.slot, offer_id, backing, outcome);
             } else {
-                self.report_known_outcome(ticket, backing);
+                self.report_known_outcome(offer_id, backing);
             }
         }
     }
 
     /// Builds a minimum-value HTLC that nobody can claim.
-    pub(super) fn build_probe(&self) -> Option<Offer> {
+    pub(super) fn build_padding_htlc(&self) -> Option<Offer> {
         // The other half of the limit is for voters whose ledger views lag.
         let max_distance_blocks = self
             .node
@@ -507,82 +523,86 @@ impl ChannelTask {
             .limits
             .max_expiry_distance_blocks;
         let height = self.node.client.get_highest_height()?;
-        let cltv_expiry = height + PROBE_EXPIRY_BLOCKS.min(max_distance_blocks / 2);
+        let cltv_expiry = height + PADDING_HTLC_EXPIRY_BLOCKS.min(max_distance_blocks / 2);
         let mut shared = self.handle.shared.lock();
-        let ticket = shared.next_ticket;
-        shared.next_ticket += 1;
+        let offer_id = shared.next_offer_id;
+        shared.next_offer_id += 1;
         let amount_msat = self
             .get_channel()
             .parameters()
             .remote_config
             .htlc_minimum_msat
             .max(1);
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot: self.handle.slot,
-            ticket,
+            offer_id,
             amount_msat,
             cltv_expiry,
         };
         Some(Offer {
-            route,
-            backing: Backing::Probe,
-            payment_hash: PROBE_PAYMENT_HASH,
+            circuit,
+            backing: Backing::PaddingHtlc,
+            payment_hash: PADDING_HTLC_PAYMENT_HASH,
             onion: None,
         })
     }
 
-    pub(super) fn is_source_closing(&self, backing: Backing) -> bool {
-        matches!(backing, Backing::Forward(source) if self.node.registry.find_by_slot(source.slot).is_none_or(|incoming| incoming.is_closing()))
+    pub(super) fn is_incoming_channel_closing(&self, backing: Backing) -> bool {
+        matches!(backing, Backing::Forward(incoming_htlc_id) if self.node.registry.find_by_slot(incoming_htlc_id.slot).is_none_or(|incoming| incoming.is_closing()))
     }
 
-    /// Lists the operations that shorten the ticket lists without removing evidence that a
+    /// Lists the operations that shorten the offer id lists without removing evidence that a
     /// certified or pending step of another slot can still need.
     pub(super) fn list_cleanup_operations(&self, allows_ledger_evidence: bool) -> Vec<Operation> {
         if self.node.unrebuilt_slot_count.load(Ordering::SeqCst) > 0 {
             return Vec::new();
         }
-        let tickets = &self.get_channel().tickets;
+        let offer_ids = &self.get_channel().offer_ids;
         let shared = self.handle.shared.lock();
-        let is_unrouted = |ticket: &u64| !shared.routed_tickets.contains(ticket);
-        let mut operations: Vec<_> = tickets
+        let is_unrouted = |offer_id: &u64| !shared.routed_offer_ids.contains(offer_id);
+        let mut operations: Vec<_> = offer_ids
             .released
             .iter()
             .copied()
             .filter(is_unrouted)
             .map(Operation::ForgetRelease)
             .collect();
-        let fulfillments: Vec<_> = tickets
+        let fulfillments: Vec<_> = offer_ids
             .fulfilled
             .iter()
-            .filter(|fulfillment| is_unrouted(&fulfillment.ticket))
+            .filter(|fulfillment| is_unrouted(&fulfillment.offer_id))
             .collect();
         let first_routed = shared
-            .routed_tickets
-            .range(tickets.floor..)
+            .routed_offer_ids
+            .range(offer_ids.floor..)
             .copied()
-            .find(|&ticket| tickets.is_unused(ticket));
+            .find(|&offer_id| offer_ids.is_unused(offer_id));
         let floor = self
             .offers
             .iter()
-            .map(|queued| queued.offer.route.ticket)
-            .fold(first_routed.unwrap_or(shared.next_ticket), u64::min);
+            .map(|queued| queued.offer.circuit.offer_id)
+            .fold(first_routed.unwrap_or(shared.next_offer_id), u64::min);
         drop(shared);
-        if tickets.used.iter().any(|&ticket| ticket < floor) {
-            operations.push(Operation::RaiseTicketFloor(floor));
+        if offer_ids.used.iter().any(|&offer_id| offer_id < floor) {
+            operations.push(Operation::RaiseOfferIdFloor(floor));
         }
         operations.extend(fulfillments.into_iter().filter_map(|fulfillment| {
-            let incoming = self.node.registry.find_by_slot(fulfillment.source.slot)?;
+            let incoming = self
+                .node
+                .registry
+                .find_by_slot(fulfillment.incoming_htlc_id.slot)?;
             let shared = incoming.shared.lock();
-            let evidence =
-                if get_channel(&shared.state).is_incoming_finished(fulfillment.source.htlc_id) {
-                    Evidence::Certified
-                } else {
-                    shared
-                        .resolution_evidence
-                        .filter(|_| allows_ledger_evidence)?
-                };
+            let evidence = if get_channel(&shared.state)
+                .is_incoming_finished(fulfillment.incoming_htlc_id.htlc_id)
+            {
+                Evidence::Certified
+            } else {
+                shared
+                    .resolution_evidence
+                    .filter(|_| allows_ledger_evidence)?
+            };
             Some(Operation::ForgetPreimage {
-                ticket: fulfillment.ticket,
+                offer_id: fulfillment.offer_id,
                 evidence,
             })
         }));
@@ -590,44 +610,47 @@ impl ChannelTask {
     }
 }
 
-/// Hands `offer` to `outgoing` once the forward of `source` has its budgets, so that no step of that
-/// channel waits for them. If it gets none, `outgoing` cancels its ticket.
+/// Hands `offer` to `outgoing` once the forward of `incoming_htlc_id` has its budgets, so that no step of that
+/// channel waits for them. If it gets none, `outgoing` cancels its offer id.
 fn send_backed_offer(
     client: &Client,
     outgoing: Arc<ChannelHandle>,
-    source: Source,
+    incoming_htlc_id: IncomingHtlcId,
     mut offer: Box<Offer>,
 ) {
-    let (client, ticket) = (client.clone(), offer.route.ticket);
-    if offer.onion.is_none() || client.is_forward_backed(source, ticket) {
+    let (client, offer_id) = (client.clone(), offer.circuit.offer_id);
+    if offer.onion.is_none() || client.is_forward_backed(incoming_htlc_id, offer_id) {
         return outgoing.send_input(Input::Offer(offer));
     }
     tokio::spawn(async move {
-        if let Err(error) = client.obtain_forward_backing(source, ticket).await {
-            tracing::debug!(source.slot, source.htlc_id, %error, "a forward gets no backing");
+        if let Err(error) = client
+            .obtain_forward_backing(incoming_htlc_id, offer_id)
+            .await
+        {
+            tracing::debug!(incoming_htlc_id.slot, incoming_htlc_id.htlc_id, %error, "a forward gets no backing");
             let reason = match &error {
                 _ if client.lacks_budget_statements() => HtlcRefusal::MissingStatements,
                 ClientError::Rejected(refusal) => HtlcRefusal::from_rejection(refusal),
                 _ => HtlcRefusal::NoQuorum,
             };
-            (outgoing.shared.lock().cancellation_reasons).insert(ticket, reason);
+            (outgoing.shared.lock().cancellation_reasons).insert(offer_id, reason);
             offer.onion = None;
         }
         outgoing.send_input(Input::Offer(offer));
     });
 }
 
-/// Tells whether a route of `amount_msat` exceeds our balance in `channel`, with the HTLCs that we have
-/// fulfilled. Nobody pays for a close for such a route, so only a step of `channel` can release it.
-pub(super) fn exceeds_stake(channel: &Channel, amount_msat: u64) -> bool {
+/// Tells whether a circuit of `amount_msat` exceeds our balance in `channel`, with the HTLCs that we have
+/// fulfilled. Nobody pays for a close for such a circuit, so only a step of `channel` can release it.
+pub(super) fn exceeds_value_at_risk(channel: &Channel, amount_msat: u64) -> bool {
     let fulfilled = (channel.htlcs.iter())
         .filter(|live| live.htlc.offerer == Side::Remote && live.is_fulfilled());
     amount_msat
         > channel.local_balance_msat + fulfilled.map(|live| live.htlc.amount_msat).sum::<u64>()
 }
 
-/// Lists our HTLCs in any live commitment of `channel`, each with its ticket and backing.
-fn iter_offered_htlcs(channel: &Channel) -> impl Iterator<Item = (&LiveHtlc, (Ticket, Backing))> {
+/// Lists our HTLCs in any live commitment of `channel`, each with its offer id and backing.
+fn iter_offered_htlcs(channel: &Channel) -> impl Iterator<Item = (&LiveHtlc, (OfferId, Backing))> {
     (channel.htlcs.iter().chain(&channel.replaced_htlcs))
         .filter_map(|live| Some((live, live.get_backing()?)))
 }

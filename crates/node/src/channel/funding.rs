@@ -10,7 +10,7 @@ use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{FundingTerms, Operation, Phase};
 use tokio::time::Instant;
 
-use super::{Annotation, ChannelTask, Interruption, LONG_RETRY_DELAY};
+use super::{ChannelMetadata, ChannelTask, Interruption, LONG_RETRY_DELAY};
 use crate::funding::{FundingError, SharedFunding};
 
 impl ChannelTask {
@@ -21,7 +21,7 @@ impl ChannelTask {
     /// Makes sure, once for each block, that the tracker has our funding transaction, and that it pays enough.
     /// After the timeout it only bumps one that the mempool has: the peer may have forgotten the channel.
     pub(super) async fn broadcast_funding(&mut self) {
-        let height = self.node.follower.get_height();
+        let height = self.node.chain_tracker.get_height();
         let is_current = self.is_funding_broadcast && self.funding_height == height;
         let Some(funding) = self.funding.clone().filter(|_| !is_current) else {
             return;
@@ -61,17 +61,20 @@ impl ChannelTask {
         }
         self.certify_funding_broadcast();
         if !self.has_broadcast_funding() {
-            let update = |annotation: &mut Annotation| annotation.has_broadcast_funding = true;
+            let update = |channel_metadata: &mut ChannelMetadata| {
+                channel_metadata.has_broadcast_funding = true
+            };
             // The log reports its own failure, and the next step then stops the node.
-            (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+            (ChannelMetadata::update(&self.node.client, self.handle.slot, update).await).ok();
         }
     }
 
     /// Closes a channel whose funding no device ever signs.
     async fn abandon_funding(&mut self, reason: &str) {
-        let update = |annotation: &mut Annotation| annotation.is_funding_impossible = true;
+        let update =
+            |channel_metadata: &mut ChannelMetadata| channel_metadata.is_funding_impossible = true;
         // The log reports its own failure.
-        (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+        (ChannelMetadata::update(&self.node.client, self.handle.slot, update).await).ok();
         self.release_funding_plan();
         self.handle.mark_unfunded(&self.node);
         if let Some(connection) = (self.node.registry).find_connection(&self.handle.setup.peer_id) {
@@ -95,7 +98,7 @@ impl ChannelTask {
                 is_broadcast: true,
                 ..FundingTerms::clone(&terms)
             }))],
-            note: self.note.encode(),
+            step_metadata: self.step_metadata.encode(),
             peer_nonce: None,
         };
         tokio::spawn(async move {
@@ -125,21 +128,21 @@ impl ChannelTask {
         if !self.is_funding_broadcast && !self.has_broadcast_funding() && !is_certified {
             self.release_funding_plan();
         } else if self.handle.get_funding_depth(&self.node) == 0
-            && !self.node.follower.is_known_spent(&outpoint)
+            && !self.node.chain_tracker.is_known_spent(&outpoint)
         {
             self.broadcast_funding().await;
         }
     }
 
     fn has_broadcast_funding(&self) -> bool {
-        Annotation::load(&self.node.client, self.handle.slot).has_broadcast_funding
+        ChannelMetadata::load(&self.node.client, self.handle.slot).has_broadcast_funding
     }
 
     /// Abandons a channel that is unfunded after BOLT 2's timeout, unless the mempool has our own
     /// funding transaction, or as soon as that is double-spent at `confirmation_depth`. The resolver
     /// keeps watching the funding outpoint.
     pub(super) async fn check_funding_timeout(&mut self) {
-        let is_timed_out = self.node.follower.get_height() >= Some(self.get_timeout_height());
+        let is_timed_out = self.node.chain_tracker.get_height() >= Some(self.get_timeout_height());
         // The inputs are read first, so the reads below see a spend by the funding itself.
         let is_input_spent = self.is_funding_impossible() || self.is_funding_input_spent();
         if self.is_funding_broadcast || !(is_timed_out || is_input_spent) {
@@ -147,21 +150,23 @@ impl ChannelTask {
         }
         // After a start, the view may not have looked up the outpoint yet.
         let outpoint = self.handle.setup.context.parameters().funding_outpoint;
-        self.node.follower.watch_outpoint(outpoint);
-        if self.node.follower.is_history_known(&outpoint)
+        self.node.chain_tracker.watch_outpoint(outpoint);
+        if self.node.chain_tracker.is_history_known(&outpoint)
             && self.handle.get_funding_depth(&self.node) == 0
             && self
                 .node
-                .follower
+                .chain_tracker
                 .get_spend(&outpoint)
                 .into_found()
                 .is_none()
         {
             if is_input_spent && !self.is_funding_impossible() {
                 // The ledger index forgets the spend, so a restart cannot derive this again.
-                let update = |annotation: &mut Annotation| annotation.is_funding_impossible = true;
+                let update = |channel_metadata: &mut ChannelMetadata| {
+                    channel_metadata.is_funding_impossible = true
+                };
                 // The log reports its own failure.
-                (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+                (ChannelMetadata::update(&self.node.client, self.handle.slot, update).await).ok();
             }
             self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
@@ -185,16 +190,20 @@ impl ChannelTask {
     }
 
     fn is_funding_impossible(&self) -> bool {
-        Annotation::load(&self.node.client, self.handle.slot).is_funding_impossible
+        ChannelMetadata::load(&self.node.client, self.handle.slot).is_funding_impossible
     }
 
     /// Tells whether any transaction at `confirmation_depth` spends an input of our funding plan.
     fn is_funding_input_spent(&self) -> bool {
         let min_depth = self.node.client.get_settings().limits.confirmation_depth;
-        let mut inputs = self.note.funding_plan.iter().flat_map(|plan| &plan.inputs);
+        let mut inputs = self
+            .step_metadata
+            .funding_plan
+            .iter()
+            .flat_map(|plan| &plan.inputs);
         inputs.any(|input| {
             self.node
-                .follower
+                .chain_tracker
                 .get_account_spend_depth(&input.outpoint)
                 .into_found()
                 >= Some(min_depth)
@@ -203,8 +212,8 @@ impl ChannelTask {
 
     /// Locks the inputs of a stored plan while the channel awaits its funding, and else drops it.
     pub(super) fn restore_funding_plan(&mut self) {
-        if self.note.funding_plan.is_none() {
-            self.note.funding_plan = FundingPlan::from_channel(self.get_channel());
+        if self.step_metadata.funding_plan.is_none() {
+            self.step_metadata.funding_plan = FundingPlan::from_channel(self.get_channel());
         }
         self.acquire_funding();
         if !self.is_awaiting_funding() || self.is_funding_impossible() {
@@ -213,12 +222,12 @@ impl ChannelTask {
     }
 
     pub(super) fn acquire_funding(&mut self) {
-        let plan = self.note.funding_plan.as_ref();
+        let plan = self.step_metadata.funding_plan.as_ref();
         self.funding = plan.map(|plan| SharedFunding::acquire(&self.node, plan));
     }
 
     /// Stops broadcasting our funding transaction. Its last channel thereby unlocks its inputs.
     pub(super) fn release_funding_plan(&mut self) {
-        (self.note.funding_plan, self.funding) = (None, None);
+        (self.step_metadata.funding_plan, self.funding) = (None, None);
     }
 }

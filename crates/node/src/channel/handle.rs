@@ -11,7 +11,7 @@ use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
 use lnquorum_client::HtlcRefusal;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Channel, ChannelSetup, Evidence, Generation, Phase, Slot, SlotState, Ticket,
+    Channel, ChannelSetup, Evidence, Generation, OfferId, Phase, Slot, SlotState,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -29,8 +29,8 @@ use crate::peer::{Connection, format_peer_reason};
 /// The most unread inputs at which a peer's message is still queued. A commitment has at most
 /// 966 updates of one sender. Other inputs are bounded by the HTLCs that they are about.
 const MAX_MAILBOX_LENGTH: usize = 4096;
-/// The most routes that name one channel, offered or not.
-const MAX_ROUTED_TICKET_COUNT: usize = 3 * MAX_HTLC_COUNT;
+/// The most circuits that name one channel, offered or not.
+const MAX_ROUTED_OFFER_ID_COUNT: usize = 3 * MAX_HTLC_COUNT;
 /// How long an HTLC may wait to be offered, and a peer may be offline before forwards to it fail.
 pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the warning about a delayed force close waits for the ledger view.
@@ -51,7 +51,7 @@ pub(crate) enum Input {
         Instant,
         Option<Arc<IncomingOnion>>,
     ),
-    /// Offer this HTLC, or release its ticket, and report the outcome. It can be repeated.
+    /// Offer this HTLC, or release its offer id, and report the outcome. It can be repeated.
     Offer(Box<Offer>),
     /// The forward or the invoice of an incoming HTLC has ended.
     Outcome { htlc_id: u64, outcome: Outcome },
@@ -93,11 +93,11 @@ pub(super) struct Shared {
     is_unfunded: bool,
     /// The first `error` that the peer sent before its funding confirmed, or during a mutual close.
     deferred_failure_reason: Option<String>,
-    /// The tickets that a route of another slot names, or is about to name.
-    pub routed_tickets: BTreeSet<Ticket>,
-    pub next_ticket: Ticket,
-    /// Why the incoming channel has given up those of `routed_tickets` that it wants cancelled.
-    pub cancellation_reasons: BTreeMap<Ticket, HtlcRefusal>,
+    /// The offer ids that a circuit of another slot names, or is about to name.
+    pub routed_offer_ids: BTreeSet<OfferId>,
+    pub next_offer_id: OfferId,
+    /// Why the incoming channel has given up those of `routed_offer_ids` that it wants cancelled.
+    pub cancellation_reasons: BTreeMap<OfferId, HtlcRefusal>,
     /// The reasons for failing incoming HTLCs, by id. They are not stored.
     pub failure_reasons: BTreeMap<u64, FailureReason>,
 }
@@ -107,12 +107,12 @@ impl ChannelHandle {
     pub fn new(state: Arc<SlotState>, now: Duration) -> Option<Self> {
         let channel = state.channel.as_ref()?;
         let after_used = channel
-            .tickets
+            .offer_ids
             .used
             .iter()
-            .map(|ticket| ticket.saturating_add(1));
-        let next_ticket =
-            compute_first_ticket(after_used.fold(channel.tickets.floor, u64::max), now);
+            .map(|offer_id| offer_id.saturating_add(1));
+        let next_offer_id =
+            compute_first_offer_id(after_used.fold(channel.offer_ids.floor, u64::max), now);
         Some(Self {
             slot: state.slot,
             id: ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint),
@@ -129,8 +129,8 @@ impl ChannelHandle {
                 funding_error: None,
                 is_unfunded: false,
                 deferred_failure_reason: None,
-                routed_tickets: BTreeSet::new(),
-                next_ticket,
+                routed_offer_ids: BTreeSet::new(),
+                next_offer_id,
                 cancellation_reasons: BTreeMap::new(),
                 failure_reasons: BTreeMap::new(),
             }),
@@ -183,12 +183,12 @@ impl ChannelHandle {
         if let Message::UpdateFulfillHtlc(fulfill) = &message
             && let Some(channel) = &self.get_state().channel
             && let Some(live) = channel.find_htlc(Side::Local, fulfill.id)
-            && let Some((ticket, backing)) = live.get_backing()
+            && let Some((offer_id, backing)) = live.get_backing()
             && compute_payment_hash(&fulfill.payment_preimage) == live.htlc.payment_hash
         {
             node.report_outcome(
                 self.slot,
-                ticket,
+                offer_id,
                 backing,
                 Outcome::Fulfilled(fulfill.payment_preimage),
             );
@@ -196,9 +196,9 @@ impl ChannelHandle {
         if let Some((htlc_id, reason)) = FailureReason::from_message(&message)
             && let Some(channel) = &self.get_state().channel
             && let Some(live) = channel.find_htlc(Side::Local, htlc_id)
-            && let Some((ticket, backing)) = live.get_backing()
+            && let Some((offer_id, backing)) = live.get_backing()
         {
-            node.report_failure_reason(self.slot, ticket, backing, reason);
+            node.report_failure_reason(self.slot, offer_id, backing, reason);
         }
         if let Message::RevokeAndAck(revocation) = &message {
             node.onchain
@@ -263,14 +263,14 @@ impl ChannelHandle {
         parameters.funder == Side::Remote
             && get_channel(&self.get_state()).phase == Phase::Opening
             && (node
-                .follower
+                .chain_tracker
                 .get_unspent_output(&parameters.funding_outpoint)
                 .into_found())
             .is_none()
     }
 
-    /// Returns a new ticket, unless the channel cannot take another HTLC.
-    pub fn allocate_ticket(&self) -> Result<Ticket, HtlcRefusal> {
+    /// Returns a new offer id, unless the channel cannot take another HTLC.
+    pub fn allocate_offer_id(&self) -> Result<OfferId, HtlcRefusal> {
         let mut shared = self.shared.lock();
         let accepts_offers = match shared.get_phase() {
             ChannelPhase::Ready => true,
@@ -290,24 +290,24 @@ impl ChannelHandle {
         if offline_since.is_some_and(|instant| instant.elapsed() > OFFER_TIMEOUT) {
             return Err(HtlcRefusal::PeerOffline);
         }
-        if shared.routed_tickets.len() >= MAX_ROUTED_TICKET_COUNT {
-            return Err(HtlcRefusal::TooManyRoutes);
+        if shared.routed_offer_ids.len() >= MAX_ROUTED_OFFER_ID_COUNT {
+            return Err(HtlcRefusal::TooManyCircuits);
         }
-        let ticket = shared.next_ticket;
-        shared.insert_ticket(ticket);
-        Ok(ticket)
+        let offer_id = shared.next_offer_id;
+        shared.insert_offer_id(offer_id);
+        Ok(offer_id)
     }
 
-    /// Keeps the record of a ticket that a certified route names.
-    pub fn retain_ticket(&self, ticket: Ticket) {
-        self.shared.lock().insert_ticket(ticket);
+    /// Keeps the record of an offer id that a certified circuit names.
+    pub fn retain_offer_id(&self, offer_id: OfferId) {
+        self.shared.lock().insert_offer_id(offer_id);
     }
 
-    /// Lets the channel forget a ticket. No certified or pending route of a live slot may name it.
-    pub fn drop_ticket(&self, ticket: Ticket) {
+    /// Lets the channel forget an offer id. No certified or pending circuit of a live slot may name it.
+    pub fn drop_offer_id(&self, offer_id: OfferId) {
         let mut shared = self.shared.lock();
-        shared.routed_tickets.remove(&ticket);
-        shared.cancellation_reasons.remove(&ticket);
+        shared.routed_offer_ids.remove(&offer_id);
+        shared.cancellation_reasons.remove(&offer_id);
     }
 
     /// Tells whether any kind of close has begun, so that the channel never takes another HTLC.
@@ -334,7 +334,7 @@ impl ChannelHandle {
     pub(super) async fn wait_for_funding_spend(&self, node: &Node) {
         let outpoint = self.setup.context.parameters().funding_outpoint;
         let mut changes = node.ledger_changes.subscribe();
-        while !node.follower.is_known_spent(&outpoint) && changes.changed().await.is_ok() {}
+        while !node.chain_tracker.is_known_spent(&outpoint) && changes.changed().await.is_ok() {}
     }
 
     /// Undoes [`Self::mark_closing`] if its reason was [`FUNDING_SPENT_REASON`], and tells whether it was.
@@ -389,9 +389,9 @@ impl ChannelHandle {
     /// Tells whether a block spends the funding output. After a start, the view may not know that yet.
     async fn look_up_funding_spend(&self, node: &Node) -> bool {
         let outpoints = [self.setup.context.parameters().funding_outpoint];
-        let look_up = node.follower.wait_for_outpoints(&outpoints);
+        let look_up = node.chain_tracker.wait_for_outpoints(&outpoints);
         drop(timeout(FUNDING_LOOK_UP_TIMEOUT, look_up).await);
-        node.follower.is_known_spent(&outpoints[0])
+        node.chain_tracker.is_known_spent(&outpoints[0])
     }
 
     /// A funder that never got `funding_signed` forgets the channel, and leaves nothing to close.
@@ -414,7 +414,7 @@ impl ChannelHandle {
     pub fn get_funding_depth(&self, node: &Node) -> u32 {
         let context = &self.setup.context;
         (node
-            .follower
+            .chain_tracker
             .get_unspent_output(&context.parameters().funding_outpoint)
             .into_found())
         .filter(|confirmed| confirmed.output == context.build_funding_output())
@@ -451,7 +451,7 @@ impl ChannelHandle {
             && phase != ChannelPhase::Closed
             && get_channel(&self.get_state()).phase != Phase::Opening
             && node
-                .follower
+                .chain_tracker
                 .get_unspent_output(&outpoint)
                 .into_found()
                 .is_none()
@@ -490,9 +490,9 @@ impl ChannelHandle {
 }
 
 impl Shared {
-    fn insert_ticket(&mut self, ticket: Ticket) {
-        self.routed_tickets.insert(ticket);
-        self.next_ticket = self.next_ticket.max(ticket.saturating_add(1));
+    fn insert_offer_id(&mut self, offer_id: OfferId) {
+        self.routed_offer_ids.insert(offer_id);
+        self.next_offer_id = self.next_offer_id.max(offer_id.saturating_add(1));
     }
 
     fn is_usable(&self) -> bool {
@@ -512,13 +512,13 @@ impl Shared {
     }
 }
 
-/// Returns a ticket from `min_ticket` on for a process that starts at the Unix time `now`. Pending
-/// steps and another host's history may name unused tickets of earlier processes. The time in
-/// microseconds avoids those, also if it is below `min_ticket` because another clock was ahead.
-fn compute_first_ticket(min_ticket: Ticket, now: Duration) -> Ticket {
+/// Returns an offer id from `min_offer_id` on for a process that starts at the Unix time `now`. Pending
+/// steps and another host's history may name unused offer ids of earlier processes. The time in
+/// microseconds avoids those, also if it is below `min_offer_id` because another clock was ahead.
+fn compute_first_offer_id(min_offer_id: OfferId, now: Duration) -> OfferId {
     match now.as_micros() as u64 {
-        now_us if now_us > min_ticket => now_us,
-        now_us => min_ticket.saturating_add(now_us % (1 << 40)),
+        now_us if now_us > min_offer_id => now_us,
+        now_us => min_offer_id.saturating_add(now_us % (1 << 40)),
     }
 }
 
@@ -534,14 +534,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn process_with_an_earlier_clock_reuses_no_ticket() {
+    fn process_with_an_earlier_clock_reuses_no_offer_id() {
         let first_start = Duration::from_secs(1_800_000_000);
-        // The first process used one ticket, and allocated further ones that no state has.
-        let min_ticket = compute_first_ticket(0, first_start) + 1;
+        // The first process used one offer id, and allocated further ones that no state has.
+        let min_offer_id = compute_first_offer_id(0, first_start) + 1;
         let [second, third] = [60, 50].map(|offset_s| {
-            compute_first_ticket(min_ticket, first_start - Duration::from_secs(offset_s))
+            compute_first_offer_id(min_offer_id, first_start - Duration::from_secs(offset_s))
         });
-        let allocated_count = MAX_ROUTED_TICKET_COUNT as u64;
-        assert!(second > min_ticket + allocated_count && third > second + allocated_count);
+        let allocated_count = MAX_ROUTED_OFFER_ID_COUNT as u64;
+        assert!(second > min_offer_id + allocated_count && third > second + allocated_count);
     }
 }

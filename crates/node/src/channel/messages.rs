@@ -12,7 +12,7 @@ use lnquorum_client::{CommitmentSignatures, RevocationSecret};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature};
 use lnquorum_protocol::{LiveHtlc, Outcome, PeerSignatures, Stage};
 
-use super::note::Instruction;
+use super::step_metadata::Instruction;
 use super::{ChannelTask, Interruption};
 use crate::failure_reason::{EMPTY_ONION, FailureReason, LOST_ONION_CODE, TEMPORARY_NODE_FAILURE};
 
@@ -76,7 +76,7 @@ impl ChannelTask {
                 .filter(|live| live.is_newly_offered())
                 .map(|live| {
                     let onion = (live.get_backing())
-                        .and_then(|(ticket, _)| self.note.onions.offered.get(&ticket));
+                        .and_then(|(offer_id, _)| self.step_metadata.onions.offered.get(&offer_id));
                     Message::from(UpdateAddHtlc {
                         channel_id,
                         id: live.htlc.id,
@@ -118,7 +118,7 @@ impl ChannelTask {
     }
 
     fn build_failure_message(&self, id: u64) -> Message {
-        let (channel_id, onions) = (self.handle.id, &self.note.onions);
+        let (channel_id, onions) = (self.handle.id, &self.step_metadata.onions);
         let build_malformed = |FailureCode(failure_code), sha256_of_onion| {
             Message::from(UpdateFailMalformedHtlc {
                 channel_id,

@@ -5,7 +5,7 @@
 //! from the new state what is left in those queues, and it does the same after a restart.
 
 mod admission;
-mod annotation;
+mod channel_metadata;
 mod closed;
 mod closing_broadcast;
 mod fees;
@@ -13,7 +13,6 @@ mod forwarding;
 mod funding;
 mod handle;
 mod messages;
-pub(crate) mod note;
 mod onions;
 mod peer_timing;
 mod plan;
@@ -29,6 +28,7 @@ mod shutdown;
 mod signing;
 mod start_order;
 mod step;
+pub(crate) mod step_metadata;
 mod takeover;
 mod terms;
 
@@ -43,19 +43,19 @@ use lnquorum_protocol::{Channel, Evidence, Phase, SlotState};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
-pub(crate) use self::annotation::Annotation;
+pub(crate) use self::channel_metadata::ChannelMetadata;
 use self::closing_broadcast::ClosingBroadcast;
 pub(crate) use self::fees::{compute_affordable_feerate, compute_spendable_msat};
-use self::forwarding::RouteEntry;
+use self::forwarding::CircuitEntry;
 use self::handle::get_channel;
 pub(crate) use self::handle::{ChannelHandle, Input};
 pub(crate) use self::messages::{build_wire_signature, parse_nonce, parse_peer_signatures};
-pub(crate) use self::note::Note;
 use self::plan::Rejections;
 pub(crate) use self::queues::{Offer, Outcome};
 use self::queues::{QueuedOffer, Resolution};
 pub(crate) use self::reply_timeout::REPLY_TIMEOUT;
 use self::session::Session;
+pub(crate) use self::step_metadata::StepMetadata;
 use crate::control::ControlError;
 use crate::control::closing::{continue_force_close, is_close_requested};
 use crate::funding::SharedFunding;
@@ -72,14 +72,14 @@ pub(crate) struct ChannelTask {
     node: Arc<Node>,
     handle: Arc<ChannelHandle>,
     state: Arc<SlotState>,
-    note: Note,
+    step_metadata: StepMetadata,
     session: Option<Box<Session>>,
     /// HTLCs to offer, in order of arrival.
     offers: Vec<QueuedOffer>,
     /// How to remove incoming HTLCs, by id.
     resolutions: BTreeMap<u64, Resolution>,
     /// What has been started for incoming HTLCs, by id.
-    routes: BTreeMap<u64, RouteEntry>,
+    circuits: BTreeMap<u64, CircuitEntry>,
     close_replies: Vec<oneshot::Sender<Result<Txid, ControlError>>>,
     /// `None` before the first broadcast of a mutual close, and when the next one is due at once.
     closing_broadcast: Option<Arc<ClosingBroadcast>>,
@@ -88,7 +88,7 @@ pub(crate) struct ChannelTask {
     rejections: Rejections,
     /// The next time at which something becomes due without an input.
     wake_at: Option<Instant>,
-    /// Set while `note` has a funding plan.
+    /// Set while `step_metadata` has a funding plan.
     funding: Option<Arc<SharedFunding>>,
     is_funding_broadcast: bool,
     /// The height at which our funding transaction was last checked against the mempool.
@@ -130,9 +130,10 @@ impl ChannelTask {
     }
 
     fn restore(node: Arc<Node>, handle: Arc<ChannelHandle>) -> Box<Self> {
-        // Ids and tickets never repeat, so an outdated note is incomplete but not wrong.
-        let note = (node.client.get_logged_note(handle.slot)).and_then(|note| Note::decode(&note));
-        let mut task = Self::new(node, handle, note.unwrap_or_default());
+        // Ids and offer ids never repeat, so outdated step metadata is incomplete but not wrong.
+        let step_metadata = (node.client.get_logged_step_metadata(handle.slot))
+            .and_then(|step_metadata| StepMetadata::decode(&step_metadata));
+        let mut task = Self::new(node, handle, step_metadata.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
         task.drop_outdated_instructions();
         task.restore_onions();
@@ -151,28 +152,28 @@ impl ChannelTask {
         node: Arc<Node>,
         handle: Arc<ChannelHandle>,
         connection: Arc<Connection>,
-        note: Note,
+        step_metadata: StepMetadata,
         is_funding_broadcast: bool,
     ) {
-        let mut task = Self::new(node, handle, note);
+        let mut task = Self::new(node, handle, step_metadata);
         task.session = Some(Box::new(Session::new(connection, true, &task.node.limits)));
         task.acquire_funding();
         task.is_funding_broadcast = is_funding_broadcast;
         tokio::spawn(task.run());
     }
 
-    fn new(node: Arc<Node>, handle: Arc<ChannelHandle>, note: Note) -> Box<Self> {
+    fn new(node: Arc<Node>, handle: Arc<ChannelHandle>, step_metadata: StepMetadata) -> Box<Self> {
         let state = handle.get_state();
         node.onchain.update_state(state.clone());
         Box::new(Self {
             node,
             handle,
             state,
-            note,
+            step_metadata,
             session: None,
             offers: Vec::new(),
             resolutions: BTreeMap::new(),
-            routes: BTreeMap::new(),
+            circuits: BTreeMap::new(),
             close_replies: Vec::new(),
             closing_broadcast: None,
             close_evidence: None,
@@ -360,7 +361,7 @@ impl ChannelTask {
         self.mark_rebuilt();
         self.restore_funding_plan();
         let channel = self.get_channel();
-        if self.note.is_shutting_down
+        if self.step_metadata.is_shutting_down
             || channel.extension.has_sent_shutdown
             || channel.phase == Phase::Shutdown
         {
@@ -385,7 +386,7 @@ impl ChannelTask {
     fn set_state(&mut self, state: Arc<SlotState>) {
         self.handle.shared.lock().state = state.clone();
         self.node.onchain.update_state(state.clone());
-        // An earlier process may have made the step, and this one may lack its note.
+        // An earlier process may have made the step, and this one may lack its metadata.
         self.update_settlements(&[]);
         let previous = std::mem::replace(&mut self.state, state);
         self.reconcile_queues();

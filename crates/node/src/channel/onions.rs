@@ -1,4 +1,4 @@
-//! Peels the onions of the peer's HTLCs, and keeps in the note what their forwards and failures need.
+//! Peels the onions of the peer's HTLCs, and keeps in the step metadata what their forwards and failures need.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -9,9 +9,9 @@ use lnquorum_channel::wire::{
 };
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{LiveHtlc, Route};
+use lnquorum_protocol::{LiveHtlc, PaymentCircuit};
 
-use super::note::{Instruction, Onions, PendingTag, PlainInstruction};
+use super::step_metadata::{Instruction, Onions, PendingTag, PlainInstruction};
 use super::{ChannelTask, get_channel};
 use crate::failure_reason::LOST_ONION_CODE;
 use crate::node::Node;
@@ -117,7 +117,7 @@ impl ChannelTask {
     /// Restores the tags that the history may lack, and drops the keys that an earlier process may have
     /// used for a failure whose reason is lost. No peer may be connected yet.
     pub(super) fn restore_onions(&mut self) {
-        let onions = &mut self.note.onions;
+        let onions = &mut self.step_metadata.onions;
         for pending in &onions.tags {
             self.node.replay_log.insert_tag(pending.tag);
         }
@@ -135,11 +135,11 @@ impl ChannelTask {
         }
     }
 
-    /// Puts the content of `onions`, whose HTLCs the next step holds, into the note.
+    /// Puts the content of `onions`, whose HTLCs the next step holds, into the step metadata.
     pub(super) fn accept_onions(&mut self, onions: &[Arc<IncomingOnion>]) {
         // A retransmitted HTLC may differ from one that an earlier attempt left here.
         let next_id = self.get_channel().next_remote_htlc_id;
-        for tag in self.note.onions.drop_unheld_htlcs(next_id) {
+        for tag in self.step_metadata.onions.drop_unheld_htlcs(next_id) {
             self.node.replay_log.remove_tag(tag);
         }
         let node = &self.node;
@@ -156,38 +156,43 @@ impl ChannelTask {
                 && onion.peeled.get().is_none()
                 && !node.invoices.contains_hash(&onion.htlc.payment_hash);
             let refusal = is_refused.then_some(Instruction::Overloaded { has_timed_out });
-            let instruction = reader.read_onion(onion, refusal, &mut self.note.onions);
-            (self.note.onions.instructions).extend(instruction.map(|entry| (onion.htlc.id, entry)));
+            let instruction = reader.read_onion(onion, refusal, &mut self.step_metadata.onions);
+            (self.step_metadata.onions.instructions)
+                .extend(instruction.map(|entry| (onion.htlc.id, entry)));
         }
     }
 
     fn get_height(&self) -> u32 {
-        (self.node).raise_to_voter_height(self.node.follower.get_height().unwrap_or(0))
+        (self.node).raise_to_voter_height(self.node.chain_tracker.get_height().unwrap_or(0))
     }
 
     /// Drops the packets that other channels have offered since this one's last state, so that the next
     /// step does not log them again.
     pub(super) fn drop_offered_packets(&mut self) {
         let channel = get_channel(&self.state);
-        retain_keys(&mut self.note.onions.instructions, |id| {
-            let route = (channel.find_htlc(Side::Remote, id)).and_then(LiveHtlc::get_route);
-            is_unoffered(&self.node, route)
+        retain_keys(&mut self.step_metadata.onions.instructions, |id| {
+            let circuit = (channel.find_htlc(Side::Remote, id)).and_then(LiveHtlc::get_circuit);
+            is_unoffered(&self.node, circuit)
         });
     }
 
-    /// Drops from the note what the state no longer needs, and passes the tags of held HTLCs to the history.
+    /// Drops from the step metadata what the state no longer needs, and passes the tags of held HTLCs to the history.
     pub(super) fn reconcile_onions(
         &mut self,
-        find_incoming: impl Fn(u64) -> Option<Option<Route>>,
+        find_incoming: impl Fn(u64) -> Option<Option<PaymentCircuit>>,
     ) {
-        let (channel, node, onions) = (get_channel(&self.state), &self.node, &mut self.note.onions);
+        let (channel, node, onions) = (
+            get_channel(&self.state),
+            &self.node,
+            &mut self.step_metadata.onions,
+        );
         retain_keys(&mut onions.instructions, |id| {
-            find_incoming(id).is_some_and(|route| is_unoffered(node, route))
+            find_incoming(id).is_some_and(|circuit| is_unoffered(node, circuit))
         });
         retain_keys(&mut onions.keys, |id| find_incoming(id).is_some());
         retain_keys(&mut onions.final_payloads, |id| find_incoming(id).is_some());
-        retain_keys(&mut onions.offered, |ticket| {
-            (channel.find_offered_htlc(ticket)).is_some_and(LiveHtlc::is_newly_offered)
+        retain_keys(&mut onions.offered, |offer_id| {
+            (channel.find_offered_htlc(offer_id)).is_some_and(LiveHtlc::is_newly_offered)
         });
         onions.tags.retain_mut(|pending| {
             pending.htlc_id >= channel.next_remote_htlc_id || {
@@ -246,9 +251,9 @@ impl ChannelTask {
             };
             Some((htlc_id, instruction))
         };
-        let upgrade_payload = |(ticket, payload)| {
+        let upgrade_payload = |(offer_id, payload)| {
             let (htlc, peer_id) = (
-                channel.find_offered_htlc(ticket)?.htlc,
+                channel.find_offered_htlc(offer_id)?.htlc,
                 self.handle.setup.peer_id,
             );
             let onion = build_onion(
@@ -258,9 +263,12 @@ impl ChannelTask {
                 htlc.cltv_expiry,
                 payload,
             );
-            Some((ticket, onion?))
+            Some((offer_id, onion?))
         };
-        let (plain, onions) = (std::mem::take(&mut self.note.plain), &mut self.note.onions);
+        let (plain, onions) = (
+            std::mem::take(&mut self.step_metadata.plain),
+            &mut self.step_metadata.onions,
+        );
         (onions.instructions).extend(
             plain
                 .instructions
@@ -271,11 +279,11 @@ impl ChannelTask {
     }
 }
 
-/// Tells whether an incoming HTLC with the certified `route` may still need its instruction.
-fn is_unoffered(node: &Node, route: Option<Route>) -> bool {
-    route.is_none_or(|route| {
-        (node.registry.find_by_slot(route.slot)).is_some_and(|outgoing| {
-            (get_channel(&outgoing.get_state()).tickets).is_unused(route.ticket)
+/// Tells whether an incoming HTLC with the certified `circuit` may still need its instruction.
+fn is_unoffered(node: &Node, circuit: Option<PaymentCircuit>) -> bool {
+    circuit.is_none_or(|circuit| {
+        (node.registry.find_by_slot(circuit.slot)).is_some_and(|outgoing| {
+            (get_channel(&outgoing.get_state()).offer_ids).is_unused(circuit.offer_id)
         })
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Backing, Evidence, Operation, Route, Update};
+use lnquorum_protocol::{Backing, Evidence, Operation, PaymentCircuit, Update};
 use tokio::time::Instant;
 
 use super::queues::{Offer, QueuedOffer, Resolution};
@@ -28,9 +28,9 @@ pub(super) struct Plan {
 /// An optional part of a step.
 #[derive(Clone)]
 pub(super) enum Item {
-    Route {
+    PaymentCircuit {
         htlc_id: u64,
-        route: Route,
+        circuit: PaymentCircuit,
     },
     Resolve {
         htlc_id: u64,
@@ -61,8 +61,8 @@ impl Plan {
         let mut updates = Vec::new();
         for item in items {
             match *item {
-                Item::Route { htlc_id, route } => {
-                    operations.push(Operation::RouteHtlc { htlc_id, route })
+                Item::PaymentCircuit { htlc_id, circuit } => {
+                    operations.push(Operation::RouteHtlc { htlc_id, circuit })
                 }
                 Item::Resolve {
                     htlc_id,
@@ -80,7 +80,7 @@ impl Plan {
                 }
                 Item::Offer(ref offer) => updates.push(offer.build_update()),
                 Item::Cancel(ref offer) => {
-                    operations.push(Operation::CancelTicket(offer.route.ticket))
+                    operations.push(Operation::CancelOfferId(offer.circuit.offer_id))
                 }
                 Item::Fee(feerate_per_kw) => updates.push(Update::Fee { feerate_per_kw }),
                 Item::Cleanup(ref operation) => operations.push(operation.clone()),
@@ -99,7 +99,7 @@ impl Plan {
 
     pub fn holds_new_updates(&self) -> bool {
         (self.required.iter()).any(
-            |operation| matches!(operation, Operation::HoldLocal { updates, .. } if !updates.is_empty()),
+            |operation| matches!(operation, Operation::StoreLocalCommitment { updates, .. } if !updates.is_empty()),
         )
     }
 
@@ -124,12 +124,12 @@ impl Rejections {
         retry_at: Instant,
     ) {
         match item {
-            Item::Route { htlc_id, .. } => {
+            Item::PaymentCircuit { htlc_id, .. } => {
                 resolutions.insert(*htlc_id, Resolution::Fail(Evidence::Certified));
             }
-            Item::Offer(offer) if offer.backing != Backing::Probe => {
+            Item::Offer(offer) if offer.backing != Backing::PaddingHtlc => {
                 (offers.iter_mut())
-                    .filter(|queued| queued.offer.route.ticket == offer.route.ticket)
+                    .filter(|queued| queued.offer.circuit.offer_id == offer.circuit.offer_id)
                     .for_each(|queued| queued.offer.onion = None);
             }
             Item::Fee(feerate_per_kw) => self.feerate_per_kw = Some(*feerate_per_kw),

@@ -9,16 +9,16 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_client::peer_rules::{FeeBudget, iter_added_htlcs};
 use lnquorum_protocol::{
-    Backing, Channel, HtlcRouting, LiveHtlc, Operation, Route, Stage, needs_budget,
+    Backing, Channel, HtlcRouting, LiveHtlc, Operation, PaymentCircuit, Stage, needs_budget,
 };
 use tokio::time::Instant;
 
 use super::fees::select_feerate;
-use super::note::Instruction;
 use super::onions::IncomingOnion;
 use super::peer_timing::{ExpectedMessage, PeerTiming};
 use super::plan::{Item, Plan, Rejections};
 use super::queues::{Offer, QueuedMessage, QueuedOffer, Resolution};
+use super::step_metadata::Instruction;
 
 /// Builds one [`Plan`] on a certified state. Its methods are called in the order of this file.
 /// Without a usable session, the caller starts at [`Self::list_unrouted_htlcs`], and nothing is signed.
@@ -71,7 +71,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Tells whether the next operation must be `RevokeLocal`: first in the step if an earlier step
-    /// has held a commitment, or after this step's `HoldLocal` if the cluster merges the two.
+    /// has held a commitment, or after this step's `StoreLocalCommitment` if the cluster merges the two.
     pub fn needs_revocation(&self) -> bool {
         !self.is_revoking
             && (self.channel.local_versions.len() > 1
@@ -138,7 +138,7 @@ impl<'a> Planner<'a> {
                 QueuedMessage::Commitment { batch, signatures }
                     if !self.is_revoking && !self.is_holding =>
                 {
-                    self.plan.required.push(Operation::HoldLocal {
+                    self.plan.required.push(Operation::StoreLocalCommitment {
                         number: self.next_local_number,
                         updates: batch.updates.clone(),
                         signatures: signatures.clone(),
@@ -153,20 +153,20 @@ impl<'a> Planner<'a> {
         onions
     }
 
-    /// Lists the incoming HTLCs that need a route and are irrevocably committed after this step.
+    /// Lists the incoming HTLCs that need a circuit and are irrevocably committed after this step.
     pub fn list_unrouted_htlcs(
         &self,
         resolutions: &BTreeMap<u64, Resolution>,
         instructions: &BTreeMap<u64, Instruction>,
     ) -> Vec<(Htlc, Instruction)> {
         self.iter_committed_incoming()
-            .filter(|live| live.removal.is_none() && live.get_route().is_none())
+            .filter(|live| live.removal.is_none() && live.get_circuit().is_none())
             .filter(|live| !resolutions.contains_key(&live.htlc.id))
             .filter_map(|live| Some((live.htlc, instructions.get(&live.htlc.id)?.clone())))
             .collect()
     }
 
-    /// Lists the other incoming HTLCs that need a route, if their forwards need budgets. A route in the
+    /// Lists the other incoming HTLCs that need a circuit, if their forwards need budgets. A circuit in the
     /// step that holds the HTLC lets the step that makes it irrevocable admit them.
     pub fn list_budgeted_htlcs(
         &self,
@@ -188,8 +188,10 @@ impl<'a> Planner<'a> {
             .collect()
     }
 
-    pub fn add_route(&mut self, htlc_id: u64, route: Route) {
-        self.plan.items.push(Item::Route { htlc_id, route });
+    pub fn add_circuit(&mut self, htlc_id: u64, circuit: PaymentCircuit) {
+        self.plan
+            .items
+            .push(Item::PaymentCircuit { htlc_id, circuit });
     }
 
     /// Adds the removals, the fee update and the offers that this step can sign, and cancels each
@@ -218,7 +220,7 @@ impl<'a> Planner<'a> {
             if can_sign && result.is_ok() {
                 result = budget
                     .get_or_insert_with(|| self.build_fee_budget(feerate_per_kw))
-                    .add_offer(queued.offer.route.amount_msat)
+                    .add_offer(queued.offer.circuit.amount_msat)
                     .map_err(|_| "the funder cannot pay the commitment fee and keep its reserve");
             }
             match result {
@@ -237,7 +239,7 @@ impl<'a> Planner<'a> {
     pub fn finish_plan(
         mut self,
         is_deferred: bool,
-        build_probe: impl FnOnce() -> Option<Offer>,
+        build_padding_htlc: impl FnOnce() -> Option<Offer>,
         list_cleanup_operations: impl FnOnce() -> Vec<Operation>,
     ) -> Option<Plan> {
         let plan = &mut self.plan;
@@ -247,22 +249,22 @@ impl<'a> Planner<'a> {
             return Some(self.plan);
         }
         // The HTLCs of a replaced version are released only when the peer revokes its number.
-        let needs_probe = self.can_sign()
+        let needs_padding_htlc = self.can_sign()
             && !is_deferred
             && self.channel.replaced_numbers.is_some()
             && (self.channel.list_updates()).all(|(_, stage)| stage == Stage::Committed);
-        if !needs_probe {
+        if !needs_padding_htlc {
             return None;
         }
-        let probe = build_probe().filter(|_| !self.has_live_probe())?;
-        self.plan.items.push(Item::Offer(probe));
+        let padding_htlc = build_padding_htlc().filter(|_| !self.has_live_padding_htlc())?;
+        self.plan.items.push(Item::Offer(padding_htlc));
         Some(self.plan)
     }
 
     fn build_fee_budget(&self, next_feerate_per_kw: Option<u32>) -> FeeBudget {
         let mut budget = FeeBudget::new(self.channel, next_feerate_per_kw);
         for operation in &self.plan.required {
-            if let Operation::HoldLocal { updates, .. } = operation {
+            if let Operation::StoreLocalCommitment { updates, .. } = operation {
                 budget.add_peer_updates(updates);
             }
         }
@@ -307,7 +309,7 @@ impl<'a> Planner<'a> {
             let Some(&resolution) = updates.resolutions.get(&live.htlc.id) else {
                 continue;
             };
-            let is_routed = live.get_route().is_some();
+            let is_routed = live.get_circuit().is_some();
             if !(is_routed && matches!(resolution, Resolution::Fail(_)) && is_deferred) {
                 self.plan.items.push(Item::Resolve {
                     htlc_id: live.htlc.id,
@@ -318,9 +320,9 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn has_live_probe(&self) -> bool {
+    fn has_live_padding_htlc(&self) -> bool {
         (self.channel.htlcs.iter())
-            .any(|live| matches!(live.get_backing(), Some((_, Backing::Probe))))
+            .any(|live| matches!(live.get_backing(), Some((_, Backing::PaddingHtlc))))
     }
 }
 

@@ -11,15 +11,15 @@ use lnquorum_client::peer_rules::compute_spendable_msat;
 use lnquorum_crypto::{MusigContext, PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::{
     Backing, Channel, ChannelSetup, Evidence, HtlcRouting, LiveHtlc, LocalUpdate, Operation,
-    PeerSignatures, Phase, RemoteSecret, Route, Stage, Update,
+    PaymentCircuit, PeerSignatures, Phase, RemoteSecret, Stage, Update,
 };
 use tokio::time::Instant;
 
-use super::note::Instruction;
 use super::peer_timing::PeerTiming;
 use super::plan::{Item, Rejections};
 use super::planner::{OwnUpdates, PeerMessages, Planner};
 use super::queues::{Offer, QueuedMessage, QueuedOffer, Resolution, UpdateBatch};
+use super::step_metadata::Instruction;
 
 const FEERATE_PER_KW: u32 = 1000;
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -99,7 +99,7 @@ impl Fixture {
             }
         }
         for (htlc, _) in planner.list_unrouted_htlcs(&self.resolutions, &instructions) {
-            planner.add_route(htlc.id, build_offer(0, htlc.amount_msat).route);
+            planner.add_circuit(htlc.id, build_offer(0, htlc.amount_msat).circuit);
         }
         self.instructions = instructions;
         let is_deferred = self.rejections.poll_deferral(self.now).is_some();
@@ -112,14 +112,16 @@ impl Fixture {
             rejections: self.rejections,
         };
         self.wake_at = planner.add_own_updates(&updates, self.now, |offer| {
-            (offer.route.cltv_expiry > 0).then_some(()).ok_or("expired")
+            (offer.circuit.cltv_expiry > 0)
+                .then_some(())
+                .ok_or("expired")
         });
-        let probe = Offer {
-            backing: Backing::Probe,
+        let padding_htlc = Offer {
+            backing: Backing::PaddingHtlc,
             ..build_offer(99, 1)
         };
         let list_cleanup_operations = || self.cleanup_operations.clone();
-        let plan = planner.finish_plan(is_deferred, || Some(probe), list_cleanup_operations);
+        let plan = planner.finish_plan(is_deferred, || Some(padding_htlc), list_cleanup_operations);
         let operations = plan.map(|plan| plan.build_operations(&plan.items).0);
         operations
             .iter()
@@ -128,9 +130,9 @@ impl Fixture {
             .collect()
     }
 
-    fn queue_offer(&mut self, ticket: u64, amount_msat: u64) {
+    fn queue_offer(&mut self, offer_id: u64, amount_msat: u64) {
         self.offers.push(QueuedOffer {
-            offer: build_offer(ticket, amount_msat),
+            offer: build_offer(offer_id, amount_msat),
             deadline: self.now + TIMEOUT,
         });
     }
@@ -168,7 +170,7 @@ impl Fixture {
         self.channel.next_remote_number += 1;
     }
 
-    fn add_incoming_htlc(&mut self, id: u64, stage: Stage, route: Option<Route>) {
+    fn add_incoming_htlc(&mut self, id: u64, stage: Stage, circuit: Option<PaymentCircuit>) {
         self.channel.next_remote_htlc_id = id + 1;
         self.channel.htlcs.push(LiveHtlc {
             htlc: Htlc {
@@ -181,7 +183,7 @@ impl Fixture {
             stage,
             removal: None,
             first_remote_number: None,
-            link: HtlcRouting::Incoming(route),
+            link: HtlcRouting::Incoming(circuit),
         });
     }
 
@@ -203,11 +205,11 @@ fn build_signatures() -> Arc<PeerSignatures> {
     })
 }
 
-fn build_offer(ticket: u64, amount_msat: u64) -> Offer {
+fn build_offer(offer_id: u64, amount_msat: u64) -> Offer {
     Offer {
-        route: Route {
+        circuit: PaymentCircuit {
             slot: 1,
-            ticket,
+            offer_id,
             amount_msat,
             cltv_expiry: 400,
         },
@@ -265,7 +267,7 @@ fn build_channel() -> Channel {
         remote_points: Vec::new(),
         replaced_numbers: None,
         replaced_htlcs: Vec::new(),
-        tickets: Default::default(),
+        offer_ids: Default::default(),
         revoked_after_signing: false,
         extension: Default::default(),
         funding_terms: None,
@@ -285,11 +287,11 @@ fn describe_operation(operation: &Operation) -> String {
             format!("sign({})", updates.join(", "))
         }
         Operation::StoreRemoteSecret { .. } => "store".into(),
-        Operation::HoldLocal { .. } => "hold".into(),
+        Operation::StoreLocalCommitment { .. } => "hold".into(),
         Operation::RouteHtlc { htlc_id, .. } => format!("route {htlc_id}"),
         Operation::UnrouteHtlc { htlc_id, .. } => format!("unroute {htlc_id}"),
-        Operation::CancelTicket(ticket) => format!("cancel {ticket}"),
-        Operation::ForgetRelease(ticket) => format!("forget {ticket}"),
+        Operation::CancelOfferId(offer_id) => format!("cancel {offer_id}"),
+        Operation::ForgetRelease(offer_id) => format!("forget {offer_id}"),
         operation if *operation == REVOCATION => "revoke".into(),
         operation => panic!("unexpected operation {operation:?}"),
     }
@@ -393,10 +395,10 @@ fn offer_waits_for_the_peer_and_is_cancelled_at_its_deadline() {
 #[test]
 fn unaffordable_expired_and_rejected_offers_do_not_block_later_ones() {
     let mut fixture = Fixture::new();
-    for (ticket, amount_msat) in (1..).zip([600_000_000, 600_000_000, 1000, 1000, 1000]) {
-        fixture.queue_offer(ticket, amount_msat);
+    for (offer_id, amount_msat) in (1..).zip([600_000_000, 600_000_000, 1000, 1000, 1000]) {
+        fixture.queue_offer(offer_id, amount_msat);
     }
-    fixture.offers[2].offer.route.cltv_expiry = 0;
+    fixture.offers[2].offer.circuit.cltv_expiry = 0;
     fixture.reject_item(Item::Offer(build_offer(4, 1000)));
     assert_eq!(
         fixture.plan_step(),
@@ -453,8 +455,11 @@ fn htlc_is_routed_in_the_step_that_makes_it_irrevocable() {
     fixture.queue_revocation();
     assert_eq!(fixture.plan_step(), ["store", "route 0"]);
 
-    let route = build_offer(0, 1000).route;
-    fixture.reject_item(Item::Route { htlc_id: 0, route });
+    let circuit = build_offer(0, 1000).circuit;
+    fixture.reject_item(Item::PaymentCircuit {
+        htlc_id: 0,
+        circuit,
+    });
     assert_eq!(fixture.plan_step(), ["store", "sign(fail 0)"]);
 }
 
@@ -466,7 +471,7 @@ fn deferral_delays_the_failure_of_a_forward_but_no_fulfillment() {
         Resolution::Fulfill([0; 32]),
     ];
     for (id, resolution) in (0..).zip(resolutions) {
-        fixture.add_incoming_htlc(id, Stage::Committed, Some(build_offer(id, 1000).route));
+        fixture.add_incoming_htlc(id, Stage::Committed, Some(build_offer(id, 1000).circuit));
         fixture.resolutions.insert(id, resolution);
     }
     fixture.reject_item(Item::Cancel(build_offer(3, 1000)));
@@ -482,7 +487,7 @@ fn deferral_delays_the_failure_of_a_forward_but_no_fulfillment() {
 #[test]
 fn rejected_cleanup_delays_no_failure_of_a_forward() {
     let mut fixture = Fixture::new();
-    fixture.add_incoming_htlc(0, Stage::Committed, Some(build_offer(0, 1000).route));
+    fixture.add_incoming_htlc(0, Stage::Committed, Some(build_offer(0, 1000).circuit));
     (fixture.resolutions).insert(0, Resolution::Fail(Evidence::Certified));
     fixture.reject_item(Item::Cleanup(Operation::ForgetRelease(3)));
     assert_eq!(fixture.plan_step(), ["unroute 0", "sign(fail 0)"]);
@@ -498,7 +503,7 @@ fn cleanup_makes_no_step_of_its_own() {
 }
 
 #[test]
-fn idle_channel_with_a_replaced_version_offers_one_probe() {
+fn idle_channel_with_a_replaced_version_offers_one_padding_htlc() {
     let mut fixture = Fixture::new();
     fixture.channel.replaced_numbers = Some((0, 0));
     assert_eq!(fixture.plan_step(), ["sign(add 99)"]);
@@ -507,8 +512,8 @@ fn idle_channel_with_a_replaced_version_offers_one_probe() {
     let live = &mut fixture.channel.htlcs[0];
     live.htlc.offerer = Side::Local;
     live.link = HtlcRouting::Offered {
-        ticket: 99,
-        backing: Backing::Probe,
+        offer_id: 99,
+        backing: Backing::PaddingHtlc,
     };
     assert!(fixture.plan_step().is_empty());
 }

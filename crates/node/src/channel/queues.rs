@@ -5,7 +5,8 @@ use std::sync::Arc;
 use lnquorum_channel::wire::OnionPacket;
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{
-    Backing, Evidence, LocalUpdate, PeerSignatures, RemoteSecret, RemoteUpdate, Route, Update,
+    Backing, Evidence, LocalUpdate, PaymentCircuit, PeerSignatures, RemoteSecret, RemoteUpdate,
+    Update,
 };
 use tokio::time::Instant;
 
@@ -14,10 +15,10 @@ use super::onions::IncomingOnion;
 /// An HTLC whose backing is certified.
 #[derive(Clone, Debug)]
 pub(crate) struct Offer {
-    pub route: Route,
+    pub circuit: PaymentCircuit,
     pub backing: Backing,
     pub payment_hash: [u8; 32],
-    /// The packet for the peer. Without one, an unused ticket is cancelled.
+    /// The packet for the peer. Without one, an unused offer id is cancelled.
     pub onion: Option<OnionPacket>,
 }
 
@@ -33,7 +34,7 @@ pub(crate) enum Outcome {
 
 pub(super) struct QueuedOffer {
     pub offer: Offer,
-    /// When the ticket is cancelled if the HTLC is still not offered.
+    /// When the offer id is cancelled if the HTLC is still not offered.
     pub deadline: Instant,
 }
 
@@ -41,7 +42,7 @@ pub(super) struct QueuedOffer {
 #[derive(Clone, Copy)]
 pub(super) enum Resolution {
     Fulfill([u8; 32]),
-    /// The evidence is used if the HTLC has a route.
+    /// The evidence is used if the HTLC has a circuit.
     Fail(Evidence),
 }
 
@@ -67,17 +68,17 @@ pub(super) enum QueuedMessage {
 
 impl Offer {
     pub(super) fn build_update(&self) -> LocalUpdate {
-        let Route {
-            ticket,
+        let PaymentCircuit {
+            offer_id,
             amount_msat,
             cltv_expiry,
             ..
-        } = self.route;
+        } = self.circuit;
         Update::Add {
             amount_msat,
             payment_hash: self.payment_hash,
             cltv_expiry,
-            funding: (ticket, self.backing),
+            funding: (offer_id, self.backing),
         }
     }
 }

@@ -218,7 +218,7 @@ impl ChannelTask {
         let connection = session.connection.clone();
         connection.protect();
         self.handle.shared.lock().usable_connection = Some(connection);
-        if !self.note.is_shutting_down {
+        if !self.step_metadata.is_shutting_down {
             self.node.publish_event(Event::ChannelUsable {
                 channel_id: self.handle.id,
             });

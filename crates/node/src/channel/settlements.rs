@@ -1,8 +1,8 @@
 //! Passes each fulfilled HTLC to the history exactly once, without a sync of its own.
 //!
 //! A fulfilled HTLC leaves the state in a later step than the one that fulfills it. Its entry is in the
-//! notes from the fulfilling step on, which a standby has before the later one is sent. It stays in the
-//! notes until the history of this host and of an attached standby has committed it.
+//! step metadata from the fulfilling step on, which a standby has before the later one is sent. It stays in the
+//! step metadata until the history of this host and of an attached standby has committed it.
 
 use std::sync::atomic::Ordering;
 
@@ -25,12 +25,14 @@ pub(crate) struct Settlement {
 impl Settlement {
     fn new(slot: Slot, live: &LiveHtlc, time_s: u64) -> Self {
         let htlc_msat = live.htlc.amount_msat.cast_signed();
-        let (kind, amount_msat, other_slot) = match (live.get_backing(), live.get_route()) {
-            (Some((_, Backing::Forward(source))), _) => {
-                (EntryKind::ForwardOut, -htlc_msat, Some(source.slot))
-            }
+        let (kind, amount_msat, other_slot) = match (live.get_backing(), live.get_circuit()) {
+            (Some((_, Backing::Forward(incoming_htlc_id))), _) => (
+                EntryKind::ForwardOut,
+                -htlc_msat,
+                Some(incoming_htlc_id.slot),
+            ),
             (Some(_), _) => (EntryKind::Payment, -htlc_msat, None),
-            (None, Some(route)) => (EntryKind::ForwardIn, htlc_msat, Some(route.slot)),
+            (None, Some(circuit)) => (EntryKind::ForwardIn, htlc_msat, Some(circuit.slot)),
             (None, None) => (EntryKind::Invoice, htlc_msat, None),
         };
         let origin = Origin::Htlc { id: live.htlc.id };
@@ -43,7 +45,7 @@ impl Settlement {
             amount_msat,
         );
         entry.value.fee_msat =
-            (live.get_route()).map_or(0, |route| htlc_msat - route.amount_msat.cast_signed());
+            (live.get_circuit()).map_or(0, |circuit| htlc_msat - circuit.amount_msat.cast_signed());
         entry.value.other_slot = other_slot;
         entry.value.payment_hash = Some(live.htlc.payment_hash);
         Self {
@@ -87,7 +89,7 @@ fn find_preimage(live: &LiveHtlc, operations: &[Operation]) -> Option<[u8; 32]> 
             (Operation::SignRemote { updates, .. }, Side::Remote) => {
                 find_in_updates(updates, &live.htlc)
             }
-            (Operation::HoldLocal { updates, .. }, Side::Local) => {
+            (Operation::StoreLocalCommitment { updates, .. }, Side::Local) => {
                 find_in_updates(updates, &live.htlc)
             }
             _ => None,
@@ -95,17 +97,18 @@ fn find_preimage(live: &LiveHtlc, operations: &[Operation]) -> Option<[u8; 32]> 
 }
 
 impl ChannelTask {
-    /// Brings the settlements and the preimages of the next step's note up to date, for a step with `operations`.
+    /// Brings the settlements and the preimages of the next step's metadata up to date, for a step with `operations`.
     pub(super) fn update_settlements(&mut self, operations: &[Operation]) {
-        let (accounting, settlements) = (&self.node.accounting, &mut self.note.settlements);
+        let (accounting, settlements) =
+            (&self.node.accounting, &mut self.step_metadata.settlements);
         settlements.retain(|settlement| {
             !(settlement.batch_index).is_some_and(|index| accounting.is_durable(index))
         });
-        let preimages = &mut self.note.payment_preimages;
-        // A payment holds its ticket until the voters have the preimage.
+        let preimages = &mut self.step_metadata.payment_preimages;
+        // A payment holds its offer id until the voters have the preimage.
         if !preimages.is_empty() && self.node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0 {
             let shared = self.handle.shared.lock();
-            preimages.retain(|ticket, _| shared.routed_tickets.contains(ticket));
+            preimages.retain(|offer_id, _| shared.routed_offer_ids.contains(offer_id));
         }
         for live in &get_channel(&self.state).htlcs {
             let Some(preimage) = find_preimage(live, operations) else {
@@ -114,15 +117,16 @@ impl ChannelTask {
                 }
                 continue;
             };
-            if let Some((ticket, Backing::Payment | Backing::DailyLimit)) = live.get_backing() {
-                preimages.insert(ticket, preimage);
+            if let Some((offer_id, Backing::Payment | Backing::DailyLimit)) = live.get_backing() {
+                preimages.insert(offer_id, preimage);
             }
             if !settlements.iter().any(|settlement| settlement.is_for(live)) {
                 let time_s = self.node.client.get_time_s();
                 let (slot, history) = (self.handle.slot, &self.node.payment_history);
                 let mut settlement = Settlement::new(slot, live, time_s);
-                if let Some((ticket, Backing::Payment | Backing::DailyLimit)) = live.get_backing() {
-                    let fee_msat = history.find_fee_msat(live.htlc.payment_hash, slot, ticket);
+                if let Some((offer_id, Backing::Payment | Backing::DailyLimit)) = live.get_backing()
+                {
+                    let fee_msat = history.find_fee_msat(live.htlc.payment_hash, slot, offer_id);
                     settlement.entry.value.fee_msat = -fee_msat.unwrap_or(0).cast_signed();
                 }
                 settlements.push(settlement);
@@ -135,7 +139,7 @@ impl ChannelTask {
     /// Passes the changes since the state of `previous` to the history.
     pub(super) fn queue_settlements(&mut self, previous: &Channel) {
         let channel = get_channel(&self.state);
-        let settlements = self.note.settlements.iter_mut();
+        let settlements = self.step_metadata.settlements.iter_mut();
         let due = Vec::from_iter(settlements.filter(|settlement| settlement.is_due(channel)));
         let is_unchanged =
             due.is_empty() && channel.local_balance_msat == previous.local_balance_msat;

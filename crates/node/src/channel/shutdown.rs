@@ -16,7 +16,7 @@ use lnquorum_protocol::{Closing, Operation, Phase};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::{Annotation, ChannelTask, Interruption, build_wire_signature, parse_nonce};
+use super::{ChannelMetadata, ChannelTask, Interruption, build_wire_signature, parse_nonce};
 use crate::control::{ControlError, Event};
 
 /// How long a peer that asked for the close has to propose it, before we propose it and pay the fee.
@@ -84,7 +84,7 @@ impl ChannelTask {
 
     /// Stops offering HTLCs. The pending ones are settled as usual.
     pub(super) fn begin_shutdown(&mut self) {
-        self.note.is_shutting_down = true;
+        self.step_metadata.is_shutting_down = true;
         if !std::mem::replace(&mut self.handle.shared.lock().is_shutting_down, true) {
             self.node.publish_event(Event::ChannelClosing {
                 channel_id: self.handle.id,
@@ -93,7 +93,7 @@ impl ChannelTask {
         }
     }
 
-    /// Tells whether the peer added its HTLC `htlc_id` after our `shutdown`, so that it gets no route.
+    /// Tells whether the peer added its HTLC `htlc_id` after our `shutdown`, so that it gets no circuit.
     pub(super) fn is_added_after_shutdown(&self, htlc_id: u64) -> bool {
         (self.session.as_ref())
             .and_then(|session| session.negotiation.first_late_htlc_id)
@@ -107,7 +107,7 @@ impl ChannelTask {
     }
 
     pub(super) async fn advance_shutdown(&mut self) -> Result<bool, Interruption> {
-        if !self.note.is_shutting_down {
+        if !self.step_metadata.is_shutting_down {
             return Ok(false);
         }
         self.track_closings().await;
@@ -237,14 +237,15 @@ impl ChannelTask {
     /// Returns the chosen or estimated fee, unless it is too low to replace the ledger's closing transaction.
     async fn select_closing_fee_sat(&self, closee_script: &ScriptBuf) -> Option<u64> {
         let accepted = self.get_accepted_closing_fee_sat();
-        let rpc = self.node.follower.get_rpc();
-        let chosen = Annotation::load(&self.node.client, self.handle.slot).closing_feerate_per_kw;
+        let rpc = self.node.chain_tracker.get_rpc();
+        let chosen =
+            ChannelMetadata::load(&self.node.client, self.handle.slot).closing_feerate_per_kw;
         let feerate_per_kw = match rpc.get_fee_estimate(CLOSING_TARGET_BLOCKS).await {
             _ if let Some(feerate_per_kw) = chosen => feerate_per_kw.into(),
             Ok(estimate) if accepted.is_some() => estimate.get_lower_bound().to_sat_per_kwu(),
             Ok(estimate) => estimate.get_feerate().to_sat_per_kwu(),
             Err(_) if accepted.is_some() => return None,
-            Err(_) => self.node.follower.get_feerate().to_sat_per_kwu(),
+            Err(_) => self.node.chain_tracker.get_feerate().to_sat_per_kwu(),
         };
         let script_lengths = [self.get_wallet_script().len(), closee_script.len()];
         let input = InputWeightPrediction::P2TR_KEY_DEFAULT_SIGHASH;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lnquorum_channel::Side;
 use lnquorum_client::peer_rules::{
-    check_replaceable, is_at_probe_limit, iter_droppable_htlcs, needs_probe,
+    check_replaceable, is_at_padding_htlc_limit, iter_droppable_htlcs, needs_padding_htlc,
 };
 use lnquorum_client::{ClientError, CommitmentSignatures, PendingOutput, RevocationSecret};
 use lnquorum_crypto::PublicNonce;
@@ -70,10 +70,10 @@ impl ChannelTask {
                     }
                     tracing::info!(channel_id = %self.handle.id, htlc_id, %violation, "replacing a commitment");
                     let refused = self.get_channel().find_htlc(Side::Local, htlc_id);
-                    if let Some((ticket, _)) = refused.and_then(LiveHtlc::get_backing) {
+                    if let Some((offer_id, _)) = refused.and_then(LiveHtlc::get_backing) {
                         self.node
                             .payments
-                            .record_refusal(self.handle.slot, ticket, &violation);
+                            .record_refusal(self.handle.slot, offer_id, &violation);
                     }
                     // The other new HTLCs can be the change of the first replacement.
                     if check_replaceable(
@@ -81,7 +81,7 @@ impl ChannelTask {
                         &self.node.client.get_settings().limits,
                     )
                     .is_err()
-                        && (has_replaced || needs_probe(self.get_channel(), 1))
+                        && (has_replaced || needs_padding_htlc(self.get_channel(), 1))
                     {
                         if let Some(session) = &mut self.session {
                             session.is_commitment_withheld = true;
@@ -104,13 +104,13 @@ impl ChannelTask {
     /// of the peer. The peer then expects those in it, and they give a replacement its change.
     pub(super) fn is_unsent_commitment_stale(&self) -> bool {
         let channel = self.get_channel();
-        is_at_probe_limit(channel, &self.node.client.get_settings().limits)
+        is_at_padding_htlc_limit(channel, &self.node.client.get_settings().limits)
             && channel.is_commitment_due(Side::Remote)
             && iter_droppable_htlcs(channel).next().is_some()
     }
 
     /// Replaces and sends a withheld commitment once an update of the peer, usually the failure of a
-    /// probe, is acknowledged. Returns whether it did.
+    /// padding HTLC, is acknowledged. Returns whether it did.
     pub(super) async fn advance_withheld_commitment(&mut self) -> Result<bool, Interruption> {
         let Some(session) =
             (self.session.as_ref()).filter(|session| session.is_commitment_withheld)
@@ -143,7 +143,7 @@ impl ChannelTask {
             .get_channel()
             .find_htlc(Side::Local, htlc_id)
             .and_then(LiveHtlc::get_backing);
-        backing.is_some_and(|(_, backing)| self.is_source_closing(backing))
+        backing.is_some_and(|(_, backing)| self.is_incoming_channel_closing(backing))
     }
 
     /// Certifies a version of the peer's newest commitment without `htlc_id`, or without any new HTLC.
@@ -157,15 +157,18 @@ impl ChannelTask {
             .map(|live| live.htlc.id)
             .filter(|&id| htlc_id.is_none_or(|failed_id| id == failed_id))
             .collect();
-        let mut probe = None;
-        while needs_probe(channel, dropped_htlc_ids.len()) && probe.is_none() {
-            probe = self.build_probe();
-            if probe.is_none() {
+        let mut padding_htlc = None;
+        while needs_padding_htlc(channel, dropped_htlc_ids.len()) && padding_htlc.is_none() {
+            padding_htlc = self.build_padding_htlc();
+            if padding_htlc.is_none() {
                 // Its expiry needs a fresh ledger view.
                 self.wait_before_retry().await?;
             }
         }
-        let updates = probe.iter().map(|probe| probe.build_update()).collect();
+        let updates = padding_htlc
+            .iter()
+            .map(|padding_htlc| padding_htlc.build_update())
+            .collect();
         let operation = Operation::SignRemote {
             number: channel.next_remote_number - 1,
             updates,

@@ -9,7 +9,7 @@ use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{Backing, Evidence, Operation, Stage};
 use tokio::time::{Instant, sleep};
 
-use super::forwarding::exceeds_stake;
+use super::forwarding::exceeds_value_at_risk;
 use super::plan::{Item, Plan};
 use super::planner::{OwnUpdates, Planner};
 use super::queues::{Offer, Resolution};
@@ -25,7 +25,7 @@ impl ChannelTask {
             return Ok(false);
         };
         let committed_count = self.count_committed_offers();
-        // Read before the step, whose outcome lets the incoming channel drop the tickets.
+        // Read before the step, whose outcome lets the incoming channel drop the offer ids.
         let cancellation_reasons = self.handle.shared.lock().cancellation_reasons.clone();
         // Nearly every plan is valid, so the dry runs wait until one is rejected.
         let mut result = self.submit_plan(&plan).await;
@@ -50,7 +50,7 @@ impl ChannelTask {
             if let Item::Cancel(offer) = item
                 && matches!(offer.backing, Backing::Forward(_))
             {
-                let reason = cancellation_reasons.get(&offer.route.ticket).copied();
+                let reason = cancellation_reasons.get(&offer.circuit.offer_id).copied();
                 self.record_refusal(reason.unwrap_or(HtlcRefusal::OfferCancelled));
             }
         }
@@ -125,20 +125,20 @@ impl ChannelTask {
         if let Some(instant) = self.rejections.poll_deferral(now) {
             self.schedule_wakeup(instant);
         }
-        self.allocate_routes(&mut planner);
+        self.allocate_circuits(&mut planner);
         let updates = OwnUpdates {
             channel_id: self.handle.id,
             offers: &self.offers,
             resolutions: &self.resolutions,
             target_feerate_per_kw: self.node.target_feerate_per_kw.load(Ordering::Relaxed),
-            is_shutting_down: self.note.is_shutting_down,
+            is_shutting_down: self.step_metadata.is_shutting_down,
             rejections: self.rejections,
         };
         let check_offer = |offer: &Offer| {
-            if self.is_source_closing(offer.backing) {
+            if self.is_incoming_channel_closing(offer.backing) {
                 return Err("one of the two channels is closing");
             }
-            check_offer_expiry(&self.node, offer.route.cltv_expiry)
+            check_offer_expiry(&self.node, offer.circuit.cltv_expiry)
                 .map_err(HtlcRefusal::get_description)
         };
         if let Some(deadline) = planner.add_own_updates(&updates, now, check_offer) {
@@ -147,7 +147,7 @@ impl ChannelTask {
         let is_deferred = self.rejections.deferred_until.is_some();
         Ok(planner.finish_plan(
             is_deferred,
-            || self.build_probe(),
+            || self.build_padding_htlc(),
             || {
                 self.list_cleanup_operations(
                     !is_deferred && self.rejections.cleanup_deferred_until <= Some(now),
@@ -156,20 +156,21 @@ impl ChannelTask {
         ))
     }
 
-    /// Gives each incoming HTLC that needs a route either one or a failure.
-    fn allocate_routes(&mut self, planner: &mut Planner) {
-        self.drop_unheld_routes();
+    /// Gives each incoming HTLC that needs a circuit either one or a failure.
+    fn allocate_circuits(&mut self, planner: &mut Planner) {
+        self.drop_unheld_circuits();
         let mut htlcs =
-            planner.list_unrouted_htlcs(&self.resolutions, &self.note.onions.instructions);
-        htlcs
-            .extend(planner.list_budgeted_htlcs(&self.resolutions, &self.note.onions.instructions));
+            planner.list_unrouted_htlcs(&self.resolutions, &self.step_metadata.onions.instructions);
+        htlcs.extend(
+            planner.list_budgeted_htlcs(&self.resolutions, &self.step_metadata.onions.instructions),
+        );
         for (htlc, instruction) in htlcs {
             if self.is_added_after_shutdown(htlc.id) {
                 self.refuse_forward(htlc.id, HtlcRefusal::IncomingClosing);
                 self.resolutions
                     .insert(htlc.id, Resolution::Fail(Evidence::Certified));
-            } else if let Some(route) = self.select_route(&htlc, instruction) {
-                planner.add_route(htlc.id, route);
+            } else if let Some(circuit) = self.select_circuit(&htlc, instruction) {
+                planner.add_circuit(htlc.id, circuit);
             }
         }
     }
@@ -191,8 +192,8 @@ impl ChannelTask {
     async fn submit_plan(&mut self, plan: &Plan) -> Result<CertifiedStep, ClientError> {
         for item in &plan.items {
             if let Item::Offer(offer) = item {
-                let entry = (offer.onion.clone()).map(|onion| (offer.route.ticket, onion));
-                self.note.onions.offered.extend(entry);
+                let entry = (offer.onion.clone()).map(|onion| (offer.circuit.offer_id, onion));
+                self.step_metadata.onions.offered.extend(entry);
             }
         }
         let (operations, is_signing) = plan.build_operations(&plan.items);
@@ -214,13 +215,14 @@ impl ChannelTask {
         let request = StepRequest {
             slot: self.handle.slot,
             operations,
-            note: self.note.encode(),
+            step_metadata: self.step_metadata.encode(),
             peer_nonce,
         };
         let guard = self.node.step_load.start_step();
-        // After an invalid signature with a deferred check, the channel can cancel no ticket.
-        let needs_cancellation = (self.offers.iter())
-            .any(|queued| exceeds_stake(self.get_channel(), queued.offer.route.amount_msat));
+        // After an invalid signature with a deferred check, the channel can cancel no offer id.
+        let needs_cancellation = (self.offers.iter()).any(|queued| {
+            exceeds_value_at_risk(self.get_channel(), queued.offer.circuit.amount_msat)
+        });
         let step = match needs_cancellation {
             true => self.node.client.submit(request).await?,
             false => self.node.client.submit_with_deferred_check(request).await?,
@@ -261,7 +263,7 @@ impl ChannelTask {
                 Ok(_) => plan.items = trial,
                 Err(ClientError::Rejected(refusal)) if items.len() == 1 => {
                     tracing::debug!(channel_id = %self.handle.id, %refusal, "leaving an update out of the step");
-                    if let Item::Route { htlc_id, .. } = items[0] {
+                    if let Item::PaymentCircuit { htlc_id, .. } = items[0] {
                         self.refuse_forward(htlc_id, HtlcRefusal::from_rejection(&refusal));
                     }
                     let retry_at = Instant::now() + LONG_RETRY_DELAY;

@@ -4,7 +4,7 @@ use lnquorum_channel::wire::{ChannelUpdate, ForwardingTerms, ShortChannelId};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::ledger::LedgerView;
 
-use super::{Annotation, ChannelHandle, ChannelTask, Interruption};
+use super::{ChannelHandle, ChannelMetadata, ChannelTask, Interruption};
 use crate::node::Node;
 use crate::routing::Hop;
 
@@ -50,17 +50,20 @@ impl ChannelHandle {
     /// Returns the id and the terms with which the peer forwards to the node over this channel, once it has
     /// sent a `channel_update`.
     pub fn get_inbound_route(&self, node: &Node) -> Option<(ShortChannelId, ForwardingTerms)> {
-        let annotation = Annotation::load(&node.client, self.slot);
-        Some((self.select_peer_alias(&annotation), annotation.peer_terms?))
+        let channel_metadata = ChannelMetadata::load(&node.client, self.slot);
+        Some((
+            self.select_peer_alias(&channel_metadata),
+            channel_metadata.peer_terms?,
+        ))
     }
 
     /// Returns the last hop of a route to the node over this channel. Without the peer's terms, a sender
     /// learns them from a failure.
     pub fn build_inbound_hop(&self, node: &Node) -> Option<Hop> {
-        let annotation = Annotation::load(&node.client, self.slot);
+        let channel_metadata = ChannelMetadata::load(&node.client, self.slot);
         let peer_id = Point::from_compressed(&self.setup.peer_id).ok()?;
-        let alias = self.select_peer_alias(&annotation);
-        Some(match &annotation.peer_terms {
+        let alias = self.select_peer_alias(&channel_metadata);
+        Some(match &channel_metadata.peer_terms {
             Some(terms) => Hop::from_terms(peer_id, alias, terms),
             None => Hop::new(peer_id, alias),
         })
@@ -90,11 +93,11 @@ impl ChannelHandle {
         let outpoint = self.setup.context.parameters().funding_outpoint;
         let find_height = || {
             let depth = node
-                .follower
+                .chain_tracker
                 .get_unspent_output(&outpoint)
                 .into_found()?
                 .depth;
-            (node.follower.get_height()? + 1).checked_sub(depth)
+            (node.chain_tracker.get_height()? + 1).checked_sub(depth)
         };
         outpoint.vout == u32::from(id.get_output_index())
             && find_height() == Some(id.get_block_height())
@@ -102,9 +105,9 @@ impl ChannelHandle {
 
     /// A peer repeats its alias only before the first update. If that is lost, the result is right for
     /// another lnquorum node.
-    fn select_peer_alias(&self, annotation: &Annotation) -> ShortChannelId {
+    fn select_peer_alias(&self, channel_metadata: &ChannelMetadata) -> ShortChannelId {
         let keys = &self.setup.context.parameters().remote_keys;
-        (annotation.peer_alias).unwrap_or_else(|| ShortChannelId::derive_alias(keys))
+        (channel_metadata.peer_alias).unwrap_or_else(|| ShortChannelId::derive_alias(keys))
     }
 }
 
@@ -127,15 +130,15 @@ impl ChannelTask {
             return Ok(());
         };
         session.terms.is_sent = true;
-        let annotation = Annotation::load(&self.node.client, self.handle.slot);
+        let channel_metadata = ChannelMetadata::load(&self.node.client, self.handle.slot);
         let features = session.connection.features.get();
         // Any other peer could not tell which channel the update is for.
-        if annotation.peer_alias.is_some()
+        if channel_metadata.peer_alias.is_some()
             || features.is_some_and(|features| features.supports_aliases())
         {
             self.update_timestamp =
                 (self.node.client.get_time_s() as u32).max(self.update_timestamp + 1);
-            let id = self.handle.select_peer_alias(&annotation);
+            let id = self.handle.select_peer_alias(&channel_metadata);
             (session.connection).send_message(self.handle.build_update(
                 &self.node,
                 id,
@@ -152,7 +155,7 @@ impl ChannelTask {
         update: Option<Box<ChannelUpdate>>,
     ) -> Result<(), Interruption> {
         let (client, slot) = (&self.node.client, self.handle.slot);
-        let stored = Annotation::load(client, slot);
+        let stored = ChannelMetadata::load(client, slot);
         let (mut peer_alias, mut peer_terms) = (alias.or(stored.peer_alias), stored.peer_terms);
         if let Some(update) = update {
             let terms = (!update.is_disabled()).then_some(update.terms);
@@ -167,10 +170,11 @@ impl ChannelTask {
             }
         }
         if (peer_alias, peer_terms) != (stored.peer_alias, stored.peer_terms) {
-            let store = |annotation: &mut Annotation| {
-                (annotation.peer_alias, annotation.peer_terms) = (peer_alias, peer_terms);
+            let store = |channel_metadata: &mut ChannelMetadata| {
+                (channel_metadata.peer_alias, channel_metadata.peer_terms) =
+                    (peer_alias, peer_terms);
             };
-            Annotation::update(client, slot, store).await?;
+            ChannelMetadata::update(client, slot, store).await?;
         }
         Ok(())
     }

@@ -97,8 +97,8 @@ pub(super) fn list_htlcs(node: &Node, handle: &ChannelHandle) -> Vec<HtlcSummary
 
 fn build_summary(node: &Node, channel: &Channel, live: &LiveHtlc) -> HtlcSummary {
     let other_slot = match live.get_backing() {
-        Some((_, Backing::Forward(source))) => Some(source.slot),
-        _ => live.get_route().map(|route| route.slot),
+        Some((_, Backing::Forward(incoming_htlc_id))) => Some(incoming_htlc_id.slot),
+        _ => live.get_circuit().map(|circuit| circuit.slot),
     };
     let other_channel_id = other_slot.and_then(|slot| Some(node.registry.find_by_slot(slot)?.id));
     HtlcSummary {

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::ControlError;
-use crate::channel::{Annotation, ChannelHandle, Input};
+use crate::channel::{ChannelHandle, ChannelMetadata, Input};
 use crate::close_requests::CloseRequest;
 use crate::node::Node;
 use crate::opening::parse_feerate;
@@ -62,10 +62,10 @@ pub(crate) fn is_close_requested(node: &Node, slot: Slot, is_forced: bool) -> bo
     node.close_requests
         .find_request(slot, is_forced)
         .unwrap_or_else(|| {
-            let annotation = Annotation::load(&node.client, slot);
+            let channel_metadata = ChannelMetadata::load(&node.client, slot);
             match is_forced {
-                true => annotation.is_force_close_requested,
-                false => annotation.is_shutdown_requested,
+                true => channel_metadata.is_force_close_requested,
+                false => channel_metadata.is_shutdown_requested,
             }
         })
 }
@@ -85,12 +85,12 @@ async fn store_close_request(
     is_forced: bool,
     is_active: bool,
 ) -> Result<(), ClientError> {
-    let update = |annotation: &mut Annotation| match is_forced {
-        true => annotation.is_force_close_requested = is_active,
-        false => annotation.is_shutdown_requested = is_active,
+    let update = |channel_metadata: &mut ChannelMetadata| match is_forced {
+        true => channel_metadata.is_force_close_requested = is_active,
+        false => channel_metadata.is_shutdown_requested = is_active,
     };
     let (annotated, stored) = tokio::join!(
-        Annotation::update(&node.client, slot, update),
+        ChannelMetadata::update(&node.client, slot, update),
         node.close_requests
             .store_request(slot, is_forced, is_active)
     );
@@ -133,10 +133,11 @@ pub(super) async fn negotiate_close(
         ));
     }
     parse_feerate(node, feerate_per_kw)?;
-    if Annotation::load(&node.client, handle.slot).closing_feerate_per_kw != feerate_per_kw {
-        let update =
-            |annotation: &mut Annotation| annotation.closing_feerate_per_kw = feerate_per_kw;
-        Annotation::update(&node.client, handle.slot, update).await?;
+    if ChannelMetadata::load(&node.client, handle.slot).closing_feerate_per_kw != feerate_per_kw {
+        let update = |channel_metadata: &mut ChannelMetadata| {
+            channel_metadata.closing_feerate_per_kw = feerate_per_kw
+        };
+        ChannelMetadata::update(&node.client, handle.slot, update).await?;
     }
     request_close(node, handle.slot, false).await?;
     let (reply, receiver) = oneshot::channel();
@@ -158,16 +159,20 @@ pub(crate) async fn find_viable_close(
         return Ok(None);
     }
     let (rpc, outpoint) = (
-        node.follower.get_rpc(),
+        node.chain_tracker.get_rpc(),
         channel.parameters().funding_outpoint,
     );
     if let Some(&Some(txid)) = rpc.get_mempool_spenders(&[outpoint]).await?.first() {
         return Ok((is_viable_mutual_close(rpc, channel, txid).await?).then_some(txid));
     }
-    // It may have confirmed in a block that the follower has not read.
-    (timeout(SYNC_TIMEOUT, node.follower.wait_for_outpoints(&[outpoint])).await)
+    // It may have confirmed in a block that the chain tracker has not read.
+    (timeout(
+        SYNC_TIMEOUT,
+        node.chain_tracker.wait_for_outpoints(&[outpoint]),
+    )
+    .await)
         .map_err(|_| OnChainError::Unavailable("the ledger view is stale".into()))?;
-    let spend = node.follower.get_spend(&outpoint).into_found();
+    let spend = node.chain_tracker.get_spend(&outpoint).into_found();
     Ok(spend.map(|spend| spend.transaction.compute_txid()))
 }
 

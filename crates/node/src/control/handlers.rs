@@ -216,7 +216,7 @@ fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
         is_data_log_full: crate::data_log::check_capacity(node).is_err(),
         wallet_address: address.to_string(),
         wallet_balance_sat: node.onchain.get_wallet().get_balance_sat(Account::Wallet),
-        height: node.follower.get_height(),
+        height: node.chain_tracker.get_height(),
         peer_count: node.registry.list_connections().len(),
         channel_count: summaries.len(),
         usable_channel_count: summaries.iter().filter(|summary| summary.is_usable).count(),
@@ -290,7 +290,7 @@ impl From<WithdrawalError> for ControlError {
             | WithdrawalError::ReservedByFunding(_)
             | WithdrawalError::ReservedByWithdrawal(_)
             | WithdrawalError::Reserved => Self::Pending(error.to_string()),
-            WithdrawalError::WrongAct | WithdrawalError::Conflict { .. } => {
+            WithdrawalError::WrongAdminOperation | WithdrawalError::Conflict { .. } => {
                 Self::Refused(error.to_string())
             }
         }

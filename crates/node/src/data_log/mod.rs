@@ -58,7 +58,7 @@ struct QueuedRecord {
     record: Record,
     reply: oneshot::Sender<Result<(), ControlError>>,
     /// The writer drops it when it takes the record.
-    ticket: Arc<()>,
+    offer_id: Arc<()>,
 }
 
 impl DataLogKeeper {
@@ -154,16 +154,16 @@ pub(crate) fn check_capacity(node: &Node) -> Result<(), ControlError> {
 /// it take effect later.
 pub(crate) async fn append_record(node: &Node, record: Record) -> Result<(), ControlError> {
     check_capacity(node)?;
-    let (keeper, ticket) = (&node.data_log, Arc::new(()));
+    let (keeper, offer_id) = (&node.data_log, Arc::new(()));
     let (reply, receiver) = oneshot::channel();
     {
         let mut queue = keeper.queue.lock();
         queue.retain(|queued| !queued.reply.is_closed());
-        let ticket = ticket.clone();
+        let offer_id = offer_id.clone();
         queue.push(QueuedRecord {
             record,
             reply,
-            ticket,
+            offer_id,
         });
     }
     keeper.wakeup.notify_one();
@@ -171,7 +171,7 @@ pub(crate) async fn append_record(node: &Node, record: Record) -> Result<(), Con
         return result;
     }
     let mut queue = keeper.queue.lock();
-    let is_own = |queued: &mut QueuedRecord| Arc::ptr_eq(&queued.ticket, &ticket);
+    let is_own = |queued: &mut QueuedRecord| Arc::ptr_eq(&queued.offer_id, &offer_id);
     let message = "timed out waiting for a step on slot 0";
     Err(match queue.extract_if(.., is_own).next() {
         Some(_) => ControlError::Unavailable(message.into()),
@@ -218,7 +218,7 @@ pub(crate) async fn adopt_records(node: &Arc<Node>, mut records: Vec<Record>) ->
     Ok(())
 }
 
-/// Returns the receipts and the close requests that this process did not know.
+/// Returns the inbound payment records and the close requests that this process did not know.
 fn apply_entries(node: &Node) -> Vec<Record> {
     let (keeper, cipher) = (&node.data_log, node.client.derive_data_cipher());
     let mut applied = keeper.applied.lock();

@@ -29,7 +29,7 @@ pub(crate) fn join_log(store: &PaymentStore) -> io::Result<Position> {
     }
     let mut records = store.read_records()?;
     records.retain(Record::is_published);
-    // No host may have an invoice without its receipt or its cancellation.
+    // No host may have an invoice without its inbound payment record or its cancellation.
     records.sort_by_key(|record| record.get_invoice_hash().is_some());
     let mut writes = store.build_outbox_writes(&records)?;
     writes.push(Position::default().encode_write()?);

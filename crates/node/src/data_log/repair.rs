@@ -95,7 +95,7 @@ fn select_missed_records(
         let (key, value) = record.encode()?;
         let is_missed = match store.read_record(&key)? {
             None => has_later_entries || record.get_invoice_hash().is_none(),
-            // A host stores some receipts before the log has them, and those have no index of their own.
+            // A host stores some inbound payment records before the log has them, and those have no index of their own.
             Some(stored)
                 if record.get_paid_hash().is_some() && stored.get_paid_hash().is_none() =>
             {
@@ -116,7 +116,7 @@ fn select_missed_records(
 #[cfg(test)]
 mod tests {
     use lnquorum_crypto::IdentityKey;
-    use lnquorum_protocol::{DataLog, DataLogUpdate, Source};
+    use lnquorum_protocol::{DataLog, DataLogUpdate, IncomingHtlcId};
 
     use super::super::outbox::join_log;
     use super::super::replay::{Entry, list_open_invoices};
@@ -163,10 +163,10 @@ mod tests {
         }
     }
 
-    fn build_receipt(byte: u8) -> Record {
-        Record::Receipt {
+    fn build_inbound_payment(byte: u8) -> Record {
+        Record::InboundPayment {
             payment_hash: build_invoice(byte).get_invoice_hash().unwrap(),
-            sources: vec![Source {
+            incoming_htlc_ids: vec![IncomingHtlcId {
                 slot: 1,
                 htlc_id: 0,
             }],
@@ -192,8 +192,8 @@ mod tests {
         let (mut log, first, second) = (create_log(), Default::default(), Default::default());
         let records = [1, 2, 3].map(build_invoice);
         append_records(&mut log, &first, records.to_vec());
-        append_records(&mut log, &first, vec![build_receipt(1)]);
-        append_records(&mut log, &second, vec![build_receipt(2)]);
+        append_records(&mut log, &first, vec![build_inbound_payment(1)]);
+        append_records(&mut log, &second, vec![build_inbound_payment(2)]);
         repair_store(&second, &first, &log);
         let open = Vec::from_iter(list_open_invoices(&second).unwrap().into_keys());
         assert_eq!(open, [records[2].get_invoice_hash().unwrap()]);

@@ -37,7 +37,7 @@ pub(crate) struct Changes {
     pub has_new_gap: bool,
     /// Whether the entries have the key of a replaced node, whose holder knows every preimage.
     pub is_key_replaced: bool,
-    /// The last record of each key, so an invoice precedes its receipt.
+    /// The last record of each key, so an invoice precedes its inbound payment record.
     pub records: BTreeMap<Vec<u8>, Record>,
     /// Their rows in [`ENTRY_INDEX_TABLE`].
     pub entry_indexes: BTreeMap<Vec<u8>, u64>,
@@ -178,7 +178,7 @@ pub(super) fn read_entry_index(store: &PaymentStore, key: &[u8]) -> io::Result<O
     bytes.map(|bytes| borsh::from_slice(&bytes)).transpose()
 }
 
-/// Returns the key of each invoice without a receipt, by its hash. It blocks on the disk.
+/// Returns the key of each invoice without an inbound payment record, by its hash. It blocks on the disk.
 pub(crate) fn list_open_invoices(store: &PaymentStore) -> io::Result<BTreeMap<[u8; 32], Vec<u8>>> {
     let mut open = BTreeMap::new();
     for record in store.read_records()? {
@@ -194,7 +194,7 @@ pub(crate) fn list_open_invoices(store: &PaymentStore) -> io::Result<BTreeMap<[u
 #[cfg(test)]
 mod tests {
     use lnquorum_crypto::IdentityKey;
-    use lnquorum_protocol::{DataLogUpdate, Source};
+    use lnquorum_protocol::{DataLogUpdate, IncomingHtlcId};
 
     use super::super::outbox::{join_log, read_outbox};
     use super::*;
@@ -227,10 +227,10 @@ mod tests {
         }
     }
 
-    fn build_receipt(byte: u8) -> Record {
-        Record::Receipt {
+    fn build_inbound_payment(byte: u8) -> Record {
+        Record::InboundPayment {
             payment_hash: build_invoice(byte).get_invoice_hash().unwrap(),
-            sources: vec![Source {
+            incoming_htlc_ids: vec![IncomingHtlcId {
                 slot: 1,
                 htlc_id: 0,
             }],
@@ -272,14 +272,14 @@ mod tests {
         let encoded = [build_invoice(1)].map(|record| record.encode().unwrap());
         let store = PaymentStore::from_records(encoded.into());
         let mut log = DataLog::new(derive_cipher(1).get_key_id());
-        let records = vec![build_invoice(2), build_invoice(3), build_receipt(3)];
+        let records = vec![build_invoice(2), build_invoice(3), build_inbound_payment(3)];
         append_entry(&mut log, 1, 0, &Entry::Appended(records));
         replay_log(&store, &log, 1);
         append_entry(
             &mut log,
             1,
             0,
-            &Entry::Published(vec![build_receipt(2), build_receipt(4)]),
+            &Entry::Published(vec![build_inbound_payment(2), build_inbound_payment(4)]),
         );
         append_entry(&mut log, 1, 2, &Entry::Appended(vec![build_invoice(5)]));
         replay_log(&store, &log, 1);

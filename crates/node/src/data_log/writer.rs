@@ -15,12 +15,12 @@ use crate::control::ControlError;
 use crate::node::Node;
 use crate::payment_store::Write;
 
-/// How long the outbox and the entries of receipts wait for more, unless a command waits too.
+/// How long the outbox and the entries of inbound payment records wait for more, unless a command waits too.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The commands' records in one step, and as much from the outbox.
 const MAX_ENTRY_BYTES: usize = 160 << 10;
-/// The outbox leaves the rest of the log to commands and receipts.
+/// The outbox leaves the rest of the log to commands and inbound payment records.
 const MAX_PUBLISHED_BYTES: usize = FULL_BYTES / 2;
 
 /// Runs until the process is fenced, or the store has failed, which stops the node.
@@ -145,7 +145,7 @@ async fn append_once(node: &Node, update: DataLogUpdate) -> Result<(), ControlEr
         let step = client.submit(StepRequest {
             slot: PAYMENT_SLOT,
             operations: vec![Operation::UpdateDataLog(update.clone())],
-            note: Vec::new(),
+            step_metadata: Vec::new(),
             peer_nonce: None,
         });
         match step.await {

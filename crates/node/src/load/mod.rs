@@ -36,7 +36,7 @@ pub(crate) struct StepLoad {
 
 struct LoadState {
     in_flight_count: usize,
-    /// Tickets that are admitted and not dropped.
+    /// Offer ids that are admitted and not dropped.
     admitted_count: usize,
     /// When each HTLC was accepted in an overload, until its outgoing channel is expected to have a step.
     acceptance_times: VecDeque<Instant>,
@@ -57,7 +57,7 @@ pub(crate) struct StepGuard<'a> {
 }
 
 /// A channel's entry in the admission queue. Once admitted, it counts as a step until it is dropped.
-pub(crate) struct AdmissionTicket {
+pub(crate) struct AdmissionOfferId {
     load: Arc<StepLoad>,
     /// `None` unless the channel has been queued.
     id: Option<u64>,
@@ -118,18 +118,18 @@ impl StepLoad {
     }
 
     /// Admits a channel if no other waits and the window has room.
-    pub fn try_admit(self: &Arc<Self>) -> Option<AdmissionTicket> {
+    pub fn try_admit(self: &Arc<Self>) -> Option<AdmissionOfferId> {
         let mut state = self.state.lock();
         state.has_free_capacity().then(|| {
             state.admitted_count += 1;
-            self.build_ticket(None)
+            self.build_offer_id(None)
         })
     }
 
     /// Admits a channel whose update must not wait.
-    pub fn force_admission(self: &Arc<Self>) -> AdmissionTicket {
+    pub fn force_admission(self: &Arc<Self>) -> AdmissionOfferId {
         self.state.lock().admitted_count += 1;
-        self.build_ticket(None)
+        self.build_offer_id(None)
     }
 
     /// Queues a channel. `wake` runs on its admission.
@@ -137,12 +137,12 @@ impl StepLoad {
         self: &Arc<Self>,
         demand: Demand,
         wake: WakeCallback,
-    ) -> AdmissionTicket {
+    ) -> AdmissionOfferId {
         let mut state = self.state.lock();
         let demand = state.exclude_pause_from(demand);
         let id = state.queue.push(wake, demand, Instant::now());
         state.admit_channels();
-        self.build_ticket(Some(id))
+        self.build_offer_id(Some(id))
     }
 
     /// Counts `htlc_count` new HTLCs of a peer, before they are accepted or refused.
@@ -176,9 +176,9 @@ impl StepLoad {
         is_accepted
     }
 
-    fn build_ticket(self: &Arc<Self>, id: Option<u64>) -> AdmissionTicket {
+    fn build_offer_id(self: &Arc<Self>, id: Option<u64>) -> AdmissionOfferId {
         let load = self.clone();
-        AdmissionTicket { load, id }
+        AdmissionOfferId { load, id }
     }
 
     fn finish_step(&self, duration: Duration) {
@@ -222,7 +222,7 @@ impl LoadState {
         }
     }
 
-    /// A ticket also covers the wait for a step's points and outputs, but only updates have one.
+    /// An offer id also covers the wait for a step's points and outputs, but only updates have one.
     fn count_active(&self) -> usize {
         self.in_flight_count.max(self.admitted_count)
     }
@@ -284,7 +284,7 @@ impl LoadState {
     }
 }
 
-impl AdmissionTicket {
+impl AdmissionOfferId {
     /// Records the channel's current `demand`, and tells whether the channel is admitted.
     pub fn poll_admission(&self, demand: Demand) -> bool {
         let mut state = self.load.state.lock();
@@ -305,7 +305,7 @@ impl AdmissionTicket {
     }
 }
 
-impl Drop for AdmissionTicket {
+impl Drop for AdmissionOfferId {
     fn drop(&mut self) {
         let mut state = self.load.state.lock();
         if (self.id).is_none_or(|id| state.queue.remove(id).is_none()) {
@@ -351,7 +351,7 @@ mod tests {
         Arc::new(StepLoad::new(&NodeLimits::default()))
     }
 
-    fn force_admissions(load: &Arc<StepLoad>, count: usize) -> Vec<AdmissionTicket> {
+    fn force_admissions(load: &Arc<StepLoad>, count: usize) -> Vec<AdmissionOfferId> {
         (0..count).map(|_| load.force_admission()).collect()
     }
 
@@ -375,8 +375,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn full_window_admits_one_channel_for_each_finished_update() {
         let load = create_load();
-        let mut tickets = force_admissions(&load, window::NORMAL_QUEUED_STEP_COUNT - 1);
-        tickets.push(load.try_admit().unwrap());
+        let mut offer_ids = force_admissions(&load, window::NORMAL_QUEUED_STEP_COUNT - 1);
+        offer_ids.push(load.try_admit().unwrap());
         assert!(load.try_admit().is_none());
 
         let (demand, (sender, woken)) = (build_demand(Instant::now()), std::sync::mpsc::channel());
@@ -386,7 +386,7 @@ mod tests {
         });
         assert!(!first.poll_admission(demand));
         drop(abandoned);
-        tickets.pop();
+        offer_ids.pop();
         assert!(first.poll_admission(demand) && !last.poll_admission(demand));
         drop(first.leave_queue());
         assert!(last.poll_admission(demand));
@@ -436,14 +436,14 @@ mod tests {
             (0, 1, 0),
         ] {
             let load = create_load();
-            let mut tickets = force_admissions(&load, 300);
+            let mut offer_ids = force_admissions(&load, 300);
             let demand = Demand {
                 htlc_count: 1_000,
                 ..build_demand(Instant::now())
             };
             let queued = load.request_admission(demand, Box::new(|| ()));
             run_traffic(&load, arrivals_per_ms).await;
-            tickets.truncate(100);
+            offer_ids.truncate(100);
             assert!(!queued.poll_admission(demand));
             assert_eq!(count_accepted_htlcs(&load, delay_s), expected_count);
         }

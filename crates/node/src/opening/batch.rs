@@ -152,7 +152,7 @@ async fn describe_channel(
     let funding_txid = handle.setup.context.parameters().funding_outpoint.txid;
     let is_ready = (handle.get_state().channel.as_ref()).is_some_and(is_known_funded);
     if !is_ready && !mempool_presence.contains_key(&funding_txid) {
-        let entry = (node.follower.get_rpc().get_mempool_entry(funding_txid)).await;
+        let entry = (node.chain_tracker.get_rpc().get_mempool_entry(funding_txid)).await;
         mempool_presence.insert(funding_txid, entry.is_ok());
     }
     if is_ready || mempool_presence[&funding_txid] || handle.get_funding_depth(node) > 0 {

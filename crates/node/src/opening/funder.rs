@@ -25,7 +25,9 @@ use super::{
     build_first_hold, build_first_signing, build_local_config, check_channel_type, describe_slot,
     get_first_signature, get_open_height, select_format, submit_opening,
 };
-use crate::channel::{Annotation, ChannelTask, Note, REPLY_TIMEOUT, compute_affordable_feerate};
+use crate::channel::{
+    ChannelMetadata, ChannelTask, REPLY_TIMEOUT, StepMetadata, compute_affordable_feerate,
+};
 use crate::control::{ControlError, OpenRequest, OpenedChannel, decode_approval};
 use crate::funding::SharedFunding;
 use crate::monitor::estimate_commitment_feerate;
@@ -385,8 +387,10 @@ impl<'a> Funder<'a> {
             .check_peer_signatures()
             .map_err(ClientError::Rejected)?;
         if self.feerate.is_some() {
-            let update = |annotation: &mut Annotation| annotation.has_chosen_funding_feerate = true;
-            Annotation::update(&node.client, slot, update).await?;
+            let update = |channel_metadata: &mut ChannelMetadata| {
+                channel_metadata.has_chosen_funding_feerate = true
+            };
+            ChannelMetadata::update(&node.client, slot, update).await?;
         }
         Ok(hold)
     }
@@ -401,13 +405,13 @@ impl<'a> Funder<'a> {
         guards: impl Sized,
     ) -> Result<(), ControlError> {
         let node = self.node;
-        let note = Note {
+        let step_metadata = StepMetadata {
             funding_plan: Some(funding.plan.clone()),
-            ..Note::default()
+            ..StepMetadata::default()
         };
         let slots = Vec::from_iter(channels.iter().map(|channel| channel.slot.state.slot));
         let steps = (slots.iter().zip(holds))
-            .map(|(&slot, hold)| self.submit_hold(slot, hold, &funding.plan, &note));
+            .map(|(&slot, hold)| self.submit_hold(slot, hold, &funding.plan, &step_metadata));
         let results = join_all(steps).await;
 
         let (mut started, mut unfinished_slots, mut failure) = (Vec::new(), Vec::new(), None);
@@ -454,8 +458,8 @@ impl<'a> Funder<'a> {
             {
                 handle.receive_connection(&current);
             }
-            let (node, note) = (node.clone(), note.clone());
-            ChannelTask::spawn_opened(node, handle, connection, note, result.is_ok());
+            let (node, step_metadata) = (node.clone(), step_metadata.clone());
+            ChannelTask::spawn_opened(node, handle, connection, step_metadata, result.is_ok());
         }
         result
     }
@@ -465,13 +469,13 @@ impl<'a> Funder<'a> {
         slot: Slot,
         hold: Operation,
         plan: &FundingPlan,
-        note: &Note,
+        step_metadata: &StepMetadata,
     ) -> Result<lnquorum_client::CertifiedStep, ClientError> {
         let _permit = self.step_permits.acquire().await;
         let request = StepRequest {
             slot,
             operations: vec![plan.build_operation(), hold],
-            note: note.encode(),
+            step_metadata: step_metadata.encode(),
             peer_nonce: None,
         };
         self.node.client.submit(request).await

@@ -9,7 +9,7 @@ use lnquorum_channel::wire::{FinalPayload, OnionPacket, PaymentData};
 use lnquorum_client::{HtlcRefusal, SpendingAllowance};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, Evidence, Route, Ticket};
+use lnquorum_protocol::{Backing, Evidence, OfferId, PaymentCircuit};
 use tokio::time::{Instant, sleep};
 
 use super::{FailureCause, offer_part};
@@ -178,9 +178,9 @@ pub(super) async fn send_parts(
                             .await
                             .ok();
                     }
-                    let result = match allocate_ticket(node, &part) {
-                        Ok((channel, ticket)) => {
-                            send_part(node, &channel, ticket, &part, destination, backing).await
+                    let result = match allocate_offer_id(node, &part) {
+                        Ok((channel, offer_id)) => {
+                            send_part(node, &channel, offer_id, &part, destination, backing).await
                         }
                         Err(error) => PartResult::Failed(PartFailure::Local(error)),
                     };
@@ -197,7 +197,7 @@ pub(super) async fn send_parts(
                 fee_limit_msat += part.compute_fee_msat();
                 has_unreleased_part |=
                     backing == Backing::Payment && matches!(failure, PartFailure::Closed);
-                // The voters may not have credited a part that has just returned from its route.
+                // The voters may not have credited a part that has just returned from its circuit.
                 credit_timeout = match failure {
                     PartFailure::Remote(_) => CREDIT_TIMEOUT,
                     _ => Duration::ZERO,
@@ -268,30 +268,34 @@ pub(super) async fn wait_for_allowance(
     }
 }
 
-/// Returns the channel of `part`, and a ticket for [`send_part`].
-pub(super) fn allocate_ticket(
+/// Returns the channel of `part`, and an offer id for [`send_part`].
+pub(super) fn allocate_offer_id(
     node: &Node,
     part: &PlannedPart,
-) -> Result<(Arc<ChannelHandle>, Ticket), ControlError> {
+) -> Result<(Arc<ChannelHandle>, OfferId), ControlError> {
     let channel = node
         .registry
         .find_by_slot(part.slot)
         .ok_or(HtlcRefusal::UnknownChannel);
-    (channel.and_then(|channel| channel.allocate_ticket().map(|ticket| (channel, ticket))))
-        .map_err(|reason| ControlError::Unavailable(reason.to_string()))
+    (channel.and_then(|channel| {
+        channel
+            .allocate_offer_id()
+            .map(|offer_id| (channel, offer_id))
+    }))
+    .map_err(|reason| ControlError::Unavailable(reason.to_string()))
 }
 
-/// Offers `part` with `ticket` of `channel`, and waits until it has ended.
+/// Offers `part` with `offer_id` of `channel`, and waits until it has ended.
 pub(super) async fn send_part(
     node: &Node,
     channel: &ChannelHandle,
-    ticket: Ticket,
+    offer_id: OfferId,
     part: &PlannedPart,
     destination: &Destination,
     backing: Backing,
 ) -> PartResult {
     let build_onion = || {
-        let height = node.raise_to_voter_height(node.follower.get_height().unwrap_or(0));
+        let height = node.raise_to_voter_height(node.chain_tracker.get_height().unwrap_or(0));
         let payload = FinalPayload {
             amount_msat: part.amount_msat,
             cltv_expiry: height.saturating_add(destination.expiry_blocks),
@@ -313,14 +317,14 @@ pub(super) async fn send_part(
     let (cltv_expiry, (onion, decoder)) = match build_onion() {
         Ok(built) => built,
         Err(error) => {
-            channel.drop_ticket(ticket);
+            channel.drop_offer_id(offer_id);
             return PartResult::Failed(PartFailure::Local(error));
         }
     };
     let offer = Offer {
-        route: Route {
+        circuit: PaymentCircuit {
             slot: channel.slot,
-            ticket,
+            offer_id,
             amount_msat: part.compute_offered_msat(),
             cltv_expiry,
         },

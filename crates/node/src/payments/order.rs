@@ -2,7 +2,7 @@
 
 use lnquorum_channel::invoice::{DecodedInvoice, InvoiceError, compute_default_fee_limit_msat};
 use lnquorum_channel::wire::PaymentData;
-use lnquorum_protocol::{Act, Approval};
+use lnquorum_protocol::{AdminOperation, Approval};
 use lnquorum_setup::decode_invoice;
 
 use super::attempts::{Destination, FINAL_EXPIRY_BLOCKS, build_router};
@@ -54,9 +54,11 @@ impl PaymentOrder {
     pub fn from_invoice(node: &Node, request: InvoicePayRequest) -> Result<Self, ControlError> {
         let refuse = |message: &str| Err(ControlError::Refused(message.into()));
         let approval = decode_approval(&request.approval)?;
-        let act = approval.as_ref().map(|approval| &approval.proposal.act);
-        let approved_text = match act {
-            Some(Act::PayInvoice { invoice, .. }) => Some(invoice),
+        let admin_operation = approval
+            .as_ref()
+            .map(|approval| &approval.proposal.admin_operation);
+        let approved_text = match admin_operation {
+            Some(AdminOperation::PayInvoice { invoice, .. }) => Some(invoice),
             _ => None,
         };
         let Some(text) = request.invoice.as_ref().or(approved_text) else {
@@ -70,7 +72,7 @@ impl PaymentOrder {
                 "the invoice is this node's own; `rebalance` moves funds between its channels",
             );
         }
-        let payment = act.and_then(Act::get_payment);
+        let payment = admin_operation.and_then(AdminOperation::get_payment);
         let approved_msat = payment
             .filter(|_| invoice.amount_msat.is_none())
             .map(|payment| payment.amount_msat);

@@ -14,7 +14,7 @@ use lnquorum_protocol::{Backing, MAX_CHARGE_COUNT, Slot, build_return_preimage};
 
 use super::attempts::{
     CREDIT_TIMEOUT, Destination, FINAL_EXPIRY_BLOCKS, FailureTally, PartFailure, PartResult,
-    allocate_ticket, build_router, list_first_channels, send_part, wait_for_allowance,
+    allocate_offer_id, build_router, list_first_channels, send_part, wait_for_allowance,
 };
 use crate::channel::ChannelHandle;
 use crate::control::{ChannelSummary, ControlError, RebalanceReceipt, RebalanceRequest};
@@ -233,14 +233,14 @@ fn project_fee_msat(
 
 /// Pays `part` to this node on `incoming_slot`. Its preimage leaves only with a receipt, as that of any invoice.
 async fn send_circular_part(node: &Node, part: &PlannedPart, incoming_slot: Slot) -> PartResult {
-    let (channel, ticket) = match allocate_ticket(node, part) {
+    let (channel, offer_id) = match allocate_offer_id(node, part) {
         Ok(allocated) => allocated,
         Err(error) => return PartResult::Failed(PartFailure::Local(error)),
     };
     let randomness = node.client.generate_randomness();
     let preimage = build_return_preimage(
         part.slot,
-        ticket,
+        offer_id,
         &std::array::from_fn(|index| randomness[index]),
     );
     let destination = Destination {
@@ -259,7 +259,7 @@ async fn send_circular_part(node: &Node, part: &PlannedPart, incoming_slot: Slot
     let result = send_part(
         node,
         &channel,
-        ticket,
+        offer_id,
         part,
         &destination,
         Backing::DailyLimit,

@@ -73,7 +73,7 @@ fn find_updated_channel(
     if let Some(handle) = node.registry.find_by_alias(id) {
         return (handle.setup.peer_id == connection.peer_id).then_some(handle);
     }
-    (id.get_block_height() <= node.follower.get_height()?).then_some(())?;
+    (id.get_block_height() <= node.chain_tracker.get_height()?).then_some(())?;
     let mut handles = node.registry.list_peer_channels(&connection.peer_id);
     handles.retain(|handle| handle.matches_funding(node, id));
     handles.pop().filter(|_| handles.is_empty())

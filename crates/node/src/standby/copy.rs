@@ -80,7 +80,7 @@ pub(super) fn keep_own_records(
         };
         kept.extend(is_kept.then_some(record));
     }
-    // No host may have an invoice without its receipt or its cancellation.
+    // No host may have an invoice without its inbound payment record or its cancellation.
     kept.sort_by_key(|record| record.get_invoice_hash().is_some());
     copy.commit_blocking(copy.build_record_writes(kept)?)
 }

@@ -21,7 +21,7 @@ use super::{Greeting, MergedEntries, Plan, Update};
 use crate::accounting::journal::{BatchId, Journal, convert_rows};
 use crate::accounting::merge::{list_mergeable_entries, select_unrecorded_entries};
 use crate::accounting::{Entry, has_history};
-use crate::channel::Note;
+use crate::channel::StepMetadata;
 use crate::data_log::get_log;
 use crate::data_log::outbox::{join_log, read_transferable_records};
 use crate::data_log::repair::{OfferedRecord, list_offered_records};
@@ -156,7 +156,7 @@ impl Follower {
         if let Some(shared) = plan.shared {
             self.hand_over_entries(&mut connection, shared).await?;
         }
-        // The stream of steps replaces the notes, so it starts only after their entries are merged.
+        // The stream of steps replaces the step metadata, so it starts only after its entries are merged.
         let steps = self.steps.clone().follow_streams(self.link.clone());
         let _steps = AbortOnDropHandle::new(tokio::spawn(steps));
         if plan.is_copying {
@@ -198,7 +198,7 @@ impl Follower {
         (self.wait_for_network(send_stream_message(&connection.sender, &end))).await
     }
 
-    /// Sends the entries after `shared` and those in the notes, and then returns the history to `shared`.
+    /// Sends the entries after `shared` and those in the step metadata, and then returns the history to `shared`.
     async fn hand_over_entries(
         &self,
         connection: &mut Connection,
@@ -228,10 +228,16 @@ impl Follower {
                     .await?;
             }
         }
-        let notes = self.steps.list_notes().await.map_err(io::Error::other)?;
+        let step_metadata_list = self
+            .steps
+            .list_step_metadata()
+            .await
+            .map_err(io::Error::other)?;
         let select_entries = move |store: &PaymentStore| {
-            let settlements = (notes.iter().filter_map(|note| Note::decode(note)))
-                .flat_map(|note| note.settlements);
+            let settlements = (step_metadata_list
+                .iter()
+                .filter_map(|step_metadata| StepMetadata::decode(step_metadata)))
+            .flat_map(|step_metadata| step_metadata.settlements);
             select_unrecorded_entries(store, settlements.map(Entry::from).collect())
         };
         entries.extend(self.store.run_blocking(select_entries).await?);

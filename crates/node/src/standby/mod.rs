@@ -52,7 +52,7 @@ struct Update {
     next_index: u64,
     /// Whether a copy is consistent from this update on.
     is_complete: bool,
-    /// Whether the notes of steps keep every history entry that the standby lacks after this update.
+    /// Whether the metadata of steps keeps every history entry that the standby lacks after this update.
     is_attached: bool,
 }
 

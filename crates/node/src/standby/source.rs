@@ -20,7 +20,7 @@ use crate::data_log::{adopt_records, get_log, wait_until_stored};
 use crate::node::Node;
 use crate::payment_store::PaymentStore;
 
-/// A standby whose commit takes this long is detached, so that the notes of steps stay small.
+/// A standby whose commit takes this long is detached, so that the metadata of steps stays small.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a merge waits for the channels that have not recorded their first state.
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -214,7 +214,7 @@ impl Session {
                 .borrow_and_update()
                 .map_or(0, |journal| journal.last.number);
             positions.mark_unchanged();
-            // The notes may have dropped the entries of every batch up to now.
+            // The step metadata may have dropped the entries of every batch up to now.
             let is_holding = self.is_attached || last_number <= self.batch_id.number + 2;
             if is_holding {
                 node.accounting

@@ -22,7 +22,7 @@ impl Scheduler {
         let mut outpoints = BTreeSet::from_iter(
             ([Account::FeeOutput, Account::FeeChange].into_iter())
                 .flat_map(|account| {
-                    self.follower
+                    self.chain_tracker
                         .list_wallet_outputs(cluster.get_script(account))
                 })
                 .map(|(outpoint, _)| outpoint),
@@ -35,7 +35,7 @@ impl Scheduler {
                 closes
                     .entry(slot)
                     .or_default()
-                    .source_states
+                    .incoming_states
                     .push(state.clone());
             }
         }
@@ -44,9 +44,9 @@ impl Scheduler {
                 continue;
             };
             close.add_pending_admissions(record, cluster);
-            let budgets = close.list_budgets(state, &self.follower, &limits);
+            let budgets = close.list_budgets(state, &self.chain_tracker, &limits);
             let spend = (state.channel.as_ref()).and_then(|channel| {
-                self.follower
+                self.chain_tracker
                     .get_spend(&channel.parameters().funding_outpoint)
                     .into_found()
             });
@@ -55,7 +55,7 @@ impl Scheduler {
                 &budgets,
                 commitment,
                 cluster,
-                &self.follower,
+                &self.chain_tracker,
                 &limits,
             );
             for output in located.outputs.values().flatten().flatten() {

@@ -15,8 +15,8 @@ use bitcoin::{OutPoint, Transaction};
 use lnquorum_protocol::ledger::{ConfirmedSpend, LedgerView};
 use lnquorum_protocol::spend::{Account, WalletInput};
 use lnquorum_protocol::{
-    Backing, Budget, BudgetId, BudgetPurpose, Cluster, Limits, LiveHtlc, Operation, SlotState,
-    Ticket,
+    Backing, Budget, BudgetId, BudgetPurpose, Cluster, Limits, LiveHtlc, OfferId, Operation,
+    SlotState,
 };
 
 use self::planner::BudgetOutputs;
@@ -28,21 +28,21 @@ use crate::{ChannelRecord, Role};
 pub(super) enum HtlcKey {
     /// With the peer's id.
     Incoming(u64),
-    Outgoing(Ticket),
+    Outgoing(OfferId),
 }
 
 impl HtlcKey {
     pub fn from_htlc(live: &LiveHtlc) -> Self {
         live.get_backing()
-            .map_or(Self::Incoming(live.htlc.id), |(ticket, _)| {
-                Self::Outgoing(ticket)
+            .map_or(Self::Incoming(live.htlc.id), |(offer_id, _)| {
+                Self::Outgoing(offer_id)
             })
     }
 
     fn from_budget(budget: &Budget) -> Option<Self> {
         match budget.purpose {
             BudgetPurpose::Incoming(htlc) => Some(Self::Incoming(htlc.id)),
-            BudgetPurpose::Outgoing(_, route) => Some(Self::Outgoing(route.ticket)),
+            BudgetPurpose::Outgoing(_, circuit) => Some(Self::Outgoing(circuit.offer_id)),
             BudgetPurpose::Retirement => None,
         }
     }
@@ -52,7 +52,7 @@ impl HtlcKey {
 /// then on a budget for the channel that its record does not show as obsolete cannot end off chain.
 #[derive(Default)]
 pub(super) struct RecordedClose {
-    source_states: Vec<Arc<SlotState>>,
+    incoming_states: Vec<Arc<SlotState>>,
     /// The budgets that a pending step admits. The node may hide its certificate.
     pending_ids: BTreeSet<BudgetId>,
 }
@@ -85,7 +85,7 @@ impl Pass<'_> {
             match scheduler.backend.record_close(slot).await {
                 Ok(records) => {
                     let close = self.cache.recorded_close.insert(RecordedClose::default());
-                    close.source_states = records.source_states;
+                    close.incoming_states = records.incoming_states;
                     if let Some(record) = ChannelRecord::from_slot_record(records.record) {
                         close.add_pending_admissions(&record, cluster);
                         scheduler.update_record(record);
@@ -99,26 +99,32 @@ impl Pass<'_> {
         else {
             return ChannelBudgets::EMPTY;
         };
-        // A source can admit a budget after the record of the close, as for a forward from before an upgrade.
+        // An incoming channel can admit a budget after the record of the close, as for a forward from before an upgrade.
         for offered in record.list_offered_htlcs() {
-            if let Backing::Forward(source) = offered.backing
-                && let Some(source_record) = scheduler.get_record(source.slot)
+            if let Backing::Forward(incoming_htlc_id) = offered.backing
+                && let Some(incoming_record) = scheduler.get_record(incoming_htlc_id.slot)
             {
-                close.merge_source_state(source_record.state);
+                close.merge_incoming_state(incoming_record.state);
             }
         }
-        let budgets = close.list_budgets(&record.state, &scheduler.follower, limits);
-        ChannelBudgets::locate_outputs(&budgets, commitment, cluster, &scheduler.follower, limits)
+        let budgets = close.list_budgets(&record.state, &scheduler.chain_tracker, limits);
+        ChannelBudgets::locate_outputs(
+            &budgets,
+            commitment,
+            cluster,
+            &scheduler.chain_tracker,
+            limits,
+        )
     }
 }
 
 impl RecordedClose {
-    /// Keeps the later of two certified states of a source.
-    fn merge_source_state(&mut self, state: Arc<SlotState>) {
-        match (self.source_states.iter_mut()).find(|known| known.slot == state.slot) {
+    /// Keeps the later of two certified states of an incoming channel.
+    fn merge_incoming_state(&mut self, state: Arc<SlotState>) {
+        match (self.incoming_states.iter_mut()).find(|known| known.slot == state.slot) {
             Some(known) if known.sequence < state.sequence => *known = state,
             Some(_) => {}
-            None => self.source_states.push(state),
+            None => self.incoming_states.push(state),
         }
     }
 
@@ -144,15 +150,15 @@ impl RecordedClose {
         let Some(paid) = &state.channel else {
             return Vec::new();
         };
-        let sources =
-            (self.source_states.iter().map(Arc::as_ref)).filter(|source| source.slot != state.slot);
+        let other_states = (self.incoming_states.iter().map(Arc::as_ref))
+            .filter(|incoming_state| incoming_state.slot != state.slot);
         let mut budgets = Vec::new();
-        for source in sources.chain([state]) {
-            let Some(incoming) = &source.channel else {
+        for incoming_state in other_states.chain([state]) {
+            let Some(incoming) = &incoming_state.channel else {
                 continue;
             };
-            budgets.extend(source.budgets.iter().filter(|budget| {
-                budget.get_paid_slot(source.slot) == Some(state.slot)
+            budgets.extend(incoming_state.budgets.iter().filter(|budget| {
+                budget.get_paid_slot(incoming_state.slot) == Some(state.slot)
                     && (budget.is_admitted || self.pending_ids.contains(&budget.id))
                     && !budget.is_obsolete(paid)
                     && !budget.is_resolved(incoming, Some(paid), ledger, limits)
@@ -231,8 +237,8 @@ impl ChannelBudgets {
 
 fn count_slack_blocks(budget: &Budget, limits: &Limits) -> u32 {
     match budget.purpose {
-        BudgetPurpose::Outgoing(incoming, route) => (incoming.cltv_expiry)
-            .saturating_sub(route.cltv_expiry)
+        BudgetPurpose::Outgoing(incoming, circuit) => (incoming.cltv_expiry)
+            .saturating_sub(circuit.cltv_expiry)
             .saturating_sub(limits.min_expiry_gap_blocks),
         BudgetPurpose::Incoming(_) | BudgetPurpose::Retirement => 0,
     }

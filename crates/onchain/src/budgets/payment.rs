@@ -6,7 +6,7 @@ use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use futures::future::join_all;
 use lnquorum_ledger::MempoolEntry;
 use lnquorum_protocol::spend::{ChannelClaims, ClaimCosts, Purpose, SpendRequest};
-use lnquorum_protocol::{Budget, Source, Ticket};
+use lnquorum_protocol::{Budget, IncomingHtlcId, OfferId};
 
 use super::planner::{
     BudgetSpend, FeeSchedule, PendingClaim, Plan, has_missed_at_cap, is_near, plan_anchor_spend,
@@ -37,8 +37,10 @@ impl Broadcaster<'_> {
         };
         let (channel, outpoint) = (self.record.state.get_channel()?, anchor.inputs[0].outpoint);
         let mut terms = anchor.compute_budget_terms(&self.record.state, self.limits)?;
-        terms.max_fee_sat =
-            (terms.max_fee_sat).min(self.limits.compute_max_claim_fee_sat(close.stake.total_sat));
+        terms.max_fee_sat = (terms.max_fee_sat).min(
+            self.limits
+                .compute_max_claim_fee_sat(close.value_at_risk.total_sat),
+        );
         let is_sent = close.spender.is_none()
             && channel.parameters().format.has_commitment_fee()
             && self.broadcast_commitment(commitment).await.is_ok();
@@ -105,13 +107,13 @@ impl Broadcaster<'_> {
         self.execute_plan(plan, claims, None).await
     }
 
-    /// Returns the slack of the outgoing budget for `ticket`, or 0 if the record of `source` has none.
-    pub fn find_slack_blocks(&self, source: Source, ticket: Ticket) -> u32 {
+    /// Returns the slack of the outgoing budget for `offer_id`, or 0 if the record of `incoming_htlc_id` has none.
+    pub fn find_slack_blocks(&self, incoming_htlc_id: IncomingHtlcId, offer_id: OfferId) -> u32 {
         let is_outgoing = |budget: &&Budget| {
-            budget.get_paid_slot(source.slot) == Some(self.record.state.slot)
-                && HtlcKey::from_budget(budget) == Some(HtlcKey::Outgoing(ticket))
+            budget.get_paid_slot(incoming_htlc_id.slot) == Some(self.record.state.slot)
+                && HtlcKey::from_budget(budget) == Some(HtlcKey::Outgoing(offer_id))
         };
-        let record = self.scheduler.get_record(source.slot);
+        let record = self.scheduler.get_record(incoming_htlc_id.slot);
         (record.iter().flat_map(|record| &record.state.budgets))
             .find(is_outgoing)
             .map_or(0, |budget| count_slack_blocks(budget, self.limits))

@@ -48,16 +48,18 @@ impl<'a> Maintainer<'a> {
 
     /// Broadcasts the transaction that `records` require, or replaces one that has missed a block.
     pub async fn maintain_outputs(&self, records: &ReserveRecords) -> Result<(), OnChainError> {
-        let (backend, follower) = (&self.scheduler.backend, &self.scheduler.follower);
-        let (rpc, limits) = (follower.get_rpc(), backend.get_limits());
-        let Some(height) = follower.get_height() else {
+        let (backend, chain_tracker) = (&self.scheduler.backend, &self.scheduler.chain_tracker);
+        let (rpc, limits) = (chain_tracker.get_rpc(), backend.get_limits());
+        let Some(height) = chain_tracker.get_height() else {
             return Ok(());
         };
-        let Some(mut view) = ReserveView::read(records, backend.get_cluster(), follower, &limits)
+        let Some(mut view) =
+            ReserveView::read(records, backend.get_cluster(), chain_tracker, &limits)
         else {
             return Ok(());
         };
-        let is_unspent = |outpoint: &OutPoint| follower.get_unspent_output(outpoint).is_found();
+        let is_unspent =
+            |outpoint: &OutPoint| chain_tracker.get_unspent_output(outpoint).is_found();
         let total_sat = limits.fee_reserve_sat.max(view.sum_split_sat());
         let daily_fees = &self.scheduler.wallet.daily_fees;
         let mut terms = FeeTerms {
@@ -126,7 +128,7 @@ impl<'a> Maintainer<'a> {
 
     /// Unlike a claim, a maintenance can wait, so a failed read is an error.
     async fn read_mempool_spends(&self, view: &ReserveView) -> Result<MempoolSpends, OnChainError> {
-        let rpc = self.scheduler.follower.get_rpc();
+        let rpc = self.scheduler.chain_tracker.get_rpc();
         let outpoints = Vec::from_iter(view.iter_spendable().map(|input| input.outpoint));
         let mut inputs_by_txid = BTreeMap::<Txid, BTreeSet<OutPoint>>::new();
         let spenders = rpc.get_mempool_spenders(&outpoints).await?;

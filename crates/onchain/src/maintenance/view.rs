@@ -9,7 +9,7 @@ use lnquorum_client::SlotRecord;
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::fee_outputs::{FeeOutputPlan, list_fee_outputs};
 use lnquorum_protocol::spend::{Account, WalletInput};
-use lnquorum_protocol::{Cluster, Limits, Slot, SlotState, Source, needs_budget};
+use lnquorum_protocol::{Cluster, IncomingHtlcId, Limits, Slot, SlotState, needs_budget};
 
 use crate::scheduler::Scheduler;
 
@@ -54,7 +54,7 @@ impl ReserveRecords {
         scheduler: &Scheduler,
         limits: &Limits,
     ) -> Self {
-        let ledger = &scheduler.follower;
+        let ledger = &scheduler.chain_tracker;
         let get_state = |slot| Some(&records.get(&slot)?.certified.as_ref()?.state);
         let plan = get_state(limits.allowance_slot).and_then(|state| state.fee_output_plan.clone());
         let mut summary = Self {
@@ -118,10 +118,10 @@ fn compute_backing_sat(
         htlc.offerer == Side::Remote
             && needs_budget(htlc.amount_msat)
             && state.iter_admitted_budgets(htlc_id, None).next().is_none()
-            && scheduler.has_preimage(Source { slot, htlc_id }, htlc.payment_hash)
+            && scheduler.has_preimage(IncomingHtlcId { slot, htlc_id }, htlc.payment_hash)
     });
     let forwards = state.iter_forwards_missing_budgets(get_state);
-    let height = scheduler.follower.get_height().unwrap_or(0);
+    let height = scheduler.chain_tracker.get_height().unwrap_or(0);
     (forwards.flat_map(|htlc| [htlc; 2]).chain(received))
         .filter(|htlc| height < htlc.cltv_expiry.saturating_add(limits.confirmation_depth))
         .map(|htlc| limits.compute_budget_share_sat(channel, htlc, None))

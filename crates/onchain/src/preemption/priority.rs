@@ -56,7 +56,7 @@ impl ClaimPriority {
     pub fn from_close(close: &PendingClose, limits: &Limits) -> Self {
         let claim_height = (close.deadline).map(|deadline| compute_claim_height(deadline, limits));
         let last_height = claim_height.map(|height| height.saturating_sub(1));
-        Self::new(last_height, close.stake.forward_sat)
+        Self::new(last_height, close.value_at_risk.forward_sat)
     }
 
     /// Returns the priority of two claims that are evicted together.

@@ -24,7 +24,7 @@ impl Pass<'_> {
     ) -> Result<Progress, OnChainError> {
         let channel = record.state.get_channel()?;
         let preimages = self.scheduler.collect_preimages(self.slot);
-        let ledger = &self.scheduler.follower;
+        let ledger = &self.scheduler.chain_tracker;
         let mut outputs = OutputScan {
             channel,
             closing,

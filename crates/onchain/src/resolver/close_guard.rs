@@ -1,7 +1,7 @@
 //! When a pass broadcasts no commitment, although no block spends the funding output.
 
 use bitcoin::{Transaction, Txid};
-use lnquorum_ledger::{Follower, LedgerView, error_code};
+use lnquorum_ledger::{ChainTracker, LedgerView, error_code};
 use lnquorum_protocol::{Channel, Phase};
 
 use crate::mutual_close::{
@@ -20,8 +20,8 @@ impl Pass<'_> {
         spender: Option<Txid>,
         disconnected: Option<&Transaction>,
     ) -> Result<Option<Txid>, OnChainError> {
-        let follower = &self.scheduler.follower;
-        let (rpc, is_shut_down) = (follower.get_rpc(), channel.phase == Phase::Shutdown);
+        let chain_tracker = &self.scheduler.chain_tracker;
+        let (rpc, is_shut_down) = (chain_tracker.get_rpc(), channel.phase == Phase::Shutdown);
         let tracker = &self.scheduler.wallet.tracker;
         if self.reason == CloseReason::FundingSpent
             && disconnected.map_or(is_shut_down, |spend| is_mutual_close(channel, spend))
@@ -41,7 +41,7 @@ impl Pass<'_> {
             }
             return Ok(is_kept.then_some(txid));
         }
-        if !is_funding_missing(follower, channel).await {
+        if !is_funding_missing(chain_tracker, channel).await {
             return Ok(None);
         }
         // The voters store the request, so that any process closes the channel if it is funded later.
@@ -57,9 +57,12 @@ impl Pass<'_> {
 
 /// Tells whether the ledger has no output that a commitment of `channel` can spend. A failed read
 /// counts as `false`, so that it stops no close.
-async fn is_funding_missing(follower: &Follower, channel: &Channel) -> bool {
-    let (rpc, outpoint) = (follower.get_rpc(), channel.parameters().funding_outpoint);
-    if let Some(unspent) = follower.get_unspent_output(&outpoint).into_found() {
+async fn is_funding_missing(chain_tracker: &ChainTracker, channel: &Channel) -> bool {
+    let (rpc, outpoint) = (
+        chain_tracker.get_rpc(),
+        channel.parameters().funding_outpoint,
+    );
+    if let Some(unspent) = chain_tracker.get_unspent_output(&outpoint).into_found() {
         return unspent.output != channel.setup.context.build_funding_output();
     }
     // Under BIP 431 a commitment of version 3 cannot spend an unconfirmed funding of version 2.
@@ -67,7 +70,7 @@ async fn is_funding_missing(follower: &Follower, channel: &Channel) -> bool {
         || (rpc.get_mempool_entry(outpoint.txid).await)
             .is_err_and(|error| error.get_code() == Some(error_code::NOT_FOUND));
     needs_block
-        && follower.is_history_known(&outpoint)
+        && chain_tracker.is_history_known(&outpoint)
         && (rpc.get_unspent_outputs(&[outpoint]).await)
             .is_ok_and(|outputs| outputs.iter().all(Option::is_none))
 }

@@ -49,10 +49,10 @@ impl Pass<'_> {
         if !outputs.revealed_preimages.is_empty() {
             (self.scheduler).distribute_preimages(&outputs.revealed_preimages);
         }
-        self.report_unoffered_routes(record, outputs).await;
+        self.report_unoffered_circuits(record, outputs).await;
         for offered in Vec::from_iter(record.list_offered_htlcs()) {
-            let (ticket, backing, payment_hash) =
-                (offered.ticket, offered.backing, &offered.payment_hash);
+            let (offer_id, backing, payment_hash) =
+                (offered.offer_id, offered.backing, &offered.payment_hash);
             if let Some(preimage) = outputs
                 .revealed_preimages
                 .get(payment_hash)
@@ -62,15 +62,18 @@ impl Pass<'_> {
                 && !(matches!(backing, Backing::Payment | Backing::DailyLimit)
                     && outputs.is_unclaimed(record, &offered))
             {
-                if let Backing::Forward(source) = backing {
-                    self.scheduler
-                        .add_preimage(source.slot, Some(source.htlc_id), preimage);
+                if let Backing::Forward(incoming_htlc_id) = backing {
+                    self.scheduler.add_preimage(
+                        incoming_htlc_id.slot,
+                        Some(incoming_htlc_id.htlc_id),
+                        preimage,
+                    );
                 }
                 self.send_event(
-                    EventKey::HtlcFulfilled(ticket),
+                    EventKey::HtlcFulfilled(offer_id),
                     OnChainEvent::HtlcFulfilled {
                         slot,
-                        ticket,
+                        offer_id,
                         backing,
                         preimage,
                         is_uncertain: matches!(backing, Backing::Payment | Backing::DailyLimit)
@@ -80,10 +83,10 @@ impl Pass<'_> {
                 .await;
             } else if let Some(evidence) = evidence.filter(|_| outputs.is_settled(&offered)) {
                 self.send_event(
-                    EventKey::HtlcFailed(ticket),
+                    EventKey::HtlcFailed(offer_id),
                     OnChainEvent::HtlcFailed {
                         slot,
-                        ticket,
+                        offer_id,
                         backing,
                         evidence,
                     },
@@ -93,28 +96,30 @@ impl Pass<'_> {
         }
     }
 
-    /// Reports a route whose forward is not offered as fulfilled, if the close reveals the preimage for
-    /// another HTLC. The voters match releases by payment hash, so the route can never be removed.
-    async fn report_unoffered_routes(&mut self, record: &ChannelRecord, outputs: &Outputs) {
+    /// Reports a circuit whose forward is not offered as fulfilled, if the close reveals the preimage for
+    /// another HTLC. The voters match releases by payment hash, so the circuit can never be removed.
+    async fn report_unoffered_circuits(&mut self, record: &ChannelRecord, outputs: &Outputs) {
         let mut preimages = outputs.revealed_preimages.clone();
         let decided = (record.ballot_versions.iter()).flat_map(|version| &version.preimages);
         preimages.extend(decided.map(|preimage| (compute_payment_hash(preimage), *preimage)));
         if preimages.is_empty() {
             return;
         }
-        for (source, ticket, payment_hash) in self.scheduler.list_route_sources(self.slot) {
-            let (slot, backing) = (self.slot, Backing::Forward(source));
+        for (incoming_htlc_id, offer_id, payment_hash) in
+            self.scheduler.list_incoming_htlcs_with_circuits(self.slot)
+        {
+            let (slot, backing) = (self.slot, Backing::Forward(incoming_htlc_id));
             let is_offered =
                 (record.list_offered_htlcs()).any(|offered| offered.backing == backing);
             if let Some(&preimage) = preimages.get(&payment_hash).filter(|_| !is_offered) {
                 let event = OnChainEvent::HtlcFulfilled {
                     slot,
-                    ticket,
+                    offer_id,
                     backing,
                     preimage,
                     is_uncertain: false,
                 };
-                self.send_event(EventKey::RouteFulfilled(source), event)
+                self.send_event(EventKey::CircuitFulfilled(incoming_htlc_id), event)
                     .await;
             }
         }

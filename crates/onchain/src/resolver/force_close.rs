@@ -77,10 +77,10 @@ impl Pass<'_> {
             && !channel.parameters().format.has_commitment_fee()
             && !broadcaster.is_commitment(txid).await
         {
-            // The stake is worth a close, so a recovery must not end without this channel.
+            // The value at risk is worth a close, so a recovery must not end without this channel.
             if broadcaster.role != Role::Recovery {
-                let stake_sat = close.stake.total_sat;
-                return Err(OnChainError::NotWorthFee { stake_sat });
+                let value_at_risk_sat = close.value_at_risk.total_sat;
+                return Err(OnChainError::NotWorthFee { value_at_risk_sat });
             }
             return Err(OnChainError::AwaitingBlock(format!(
                 "mutual close {txid} pays less than the estimate, and no fee within the caps replaces it"
@@ -112,17 +112,17 @@ impl Pass<'_> {
         let estimate = broadcaster.estimate_feerate(deadline).await;
         let preimages = self.scheduler.collect_preimages(self.slot);
         let claimable = (self.scheduler).update_claimable_htlcs(self.slot, broadcaster.height);
-        let stake = claimable.compute_stake(
+        let value_at_risk = claimable.compute_value_at_risk(
             record,
             &preimages,
-            &self.scheduler.list_routes_into(self.slot),
+            &self.scheduler.list_circuits_into(self.slot),
             limits.compute_min_claimable_sat(estimate.get_lower_bound()),
             broadcaster.budgets,
         );
         PendingClose {
             spender,
-            deadline: deadline.filter(|_| stake.has_htlc),
-            stake,
+            deadline: deadline.filter(|_| value_at_risk.has_htlc),
+            value_at_risk,
         }
     }
 
@@ -160,11 +160,11 @@ impl Pass<'_> {
     /// Tells whether the funding outpoint has the channel's script and amount, or its look-up failed.
     /// A hostile node can name an output of its own, and give its spend any size and any anchor.
     fn may_be_funded(&self, channel: &Channel) -> bool {
-        let (follower, context) = (&self.scheduler.follower, &channel.setup.context);
+        let (chain_tracker, context) = (&self.scheduler.chain_tracker, &channel.setup.context);
         let outpoint = &channel.parameters().funding_outpoint;
-        match follower.get_unspent_output(outpoint).into_found() {
+        match chain_tracker.get_unspent_output(outpoint).into_found() {
             Some(unspent) => unspent.output == context.build_funding_output(),
-            None => follower.get_search_stage(outpoint) == Some(SearchStage::Failed),
+            None => chain_tracker.get_search_stage(outpoint) == Some(SearchStage::Failed),
         }
     }
 }

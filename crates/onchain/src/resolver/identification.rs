@@ -94,7 +94,7 @@ impl Pass<'_> {
         limits: &Limits,
     ) -> Result<Option<Progress>, OnChainError> {
         let view = FinalView {
-            ledger: &self.scheduler.follower,
+            ledger: &self.scheduler.chain_tracker,
             depth: FINAL_DEPTH.max(limits.confirmation_depth),
             wallet_script: self.scheduler.backend.get_cluster().wallet_script(),
         };

@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use bitcoin::Txid;
 use lnquorum_client::SignedClose;
 use lnquorum_ledger::{LedgerView, SearchStage};
-use lnquorum_protocol::{Limits, Slot, Source, Ticket};
+use lnquorum_protocol::{IncomingHtlcId, Limits, OfferId, Slot};
 
 use crate::broadcast::Broadcaster;
 use crate::budgets::{ChannelBudgets, RecordedClose};
@@ -40,9 +40,9 @@ pub(super) struct PassCache {
 enum EventKey {
     Closing,
     Confirmed,
-    HtlcFulfilled(Ticket),
-    RouteFulfilled(Source),
-    HtlcFailed(Ticket),
+    HtlcFulfilled(OfferId),
+    CircuitFulfilled(IncomingHtlcId),
+    HtlcFailed(OfferId),
     Resolved,
 }
 
@@ -74,28 +74,28 @@ impl<'a> Pass<'a> {
             },
         )
         .await;
-        let follower = &self.scheduler.follower;
+        let chain_tracker = &self.scheduler.chain_tracker;
         let (record, limits) = (self.get_record()?, self.scheduler.backend.get_limits());
         let funding_outpoint = record.state.get_channel()?.parameters().funding_outpoint;
         if let Some(SearchStage::Absent | SearchStage::Spent { .. }) =
-            follower.get_search_stage(&funding_outpoint)
+            chain_tracker.get_search_stage(&funding_outpoint)
         {
             return Err(OnChainError::Unavailable(format!(
                 "the search for the spend of {funding_outpoint} is in progress"
             )));
         }
-        let Some(height) = follower.get_height() else {
+        let Some(height) = chain_tracker.get_height() else {
             // A watchtower finishes the close through its own ledger. Without `tip_error` the view is
             // only starting, and may be about to show that the channel is closed.
             if self.reason != CloseReason::FundingSpent
-                && !follower.is_known_spent(&funding_outpoint)
-                && follower.get_progress().tip_error.is_some()
+                && !chain_tracker.is_known_spent(&funding_outpoint)
+                && chain_tracker.get_progress().tip_error.is_some()
             {
                 self.sign_commitment().await?;
             }
             return Err(OnChainError::Unavailable("the ledger view is stale".into()));
         };
-        match follower.get_spend(&funding_outpoint).into_found() {
+        match chain_tracker.get_spend(&funding_outpoint).into_found() {
             Some(spend) => self.resolve_closing(record, &spend, &limits, height).await,
             None => {
                 self.cache.status = None;
@@ -131,14 +131,14 @@ impl<'a> Pass<'a> {
     {
         let Scheduler {
             backend,
-            follower,
+            chain_tracker,
             wallet,
             fee_estimator,
             ..
         } = self.scheduler;
         Broadcaster {
             backend: backend.as_ref(),
-            rpc: follower.get_rpc(),
+            rpc: chain_tracker.get_rpc(),
             wallet,
             fee_estimator,
             record,

@@ -9,19 +9,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
-use lnquorum_ledger::{Follower, LedgerView, SearchStage};
-use lnquorum_protocol::{Backing, Limits, RemoteSecret, Route, Slot, SlotState, Source, Ticket};
+use lnquorum_ledger::{ChainTracker, LedgerView, SearchStage};
+use lnquorum_protocol::{
+    Backing, IncomingHtlcId, Limits, OfferId, PaymentCircuit, RemoteSecret, Slot, SlotState,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::circuits::CircuitIndex;
 use crate::deadlines::{Deadline, compute_deadline};
 use crate::fees::FeeEstimator;
 use crate::preimages::{IncomingPreimages, ReportedPreimages};
 use crate::resolver::PassCache;
-use crate::routes::RouteIndex;
 use crate::slot_index::{SlotIndex, compute_min_expiry};
-use crate::stake::ClaimableHtlcs;
+use crate::value_at_risk::ClaimableHtlcs;
 use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
     ResolutionStatus, Wallet,
@@ -33,7 +35,7 @@ type CloseResult = Result<Txid, OnChainError>;
 
 pub(super) struct Scheduler {
     pub backend: Arc<dyn Backend>,
-    pub follower: Follower,
+    pub chain_tracker: ChainTracker,
     pub wallet: Wallet,
     pub fee_estimator: FeeEstimator,
     pub events: mpsc::Sender<OnChainEvent>,
@@ -58,10 +60,10 @@ struct Table {
     timers: BTreeSet<(Instant, Slot)>,
     /// The running calls of [`Scheduler::update_records`].
     load_count: usize,
-    /// The routes as of the last [`Scheduler::update_records`]. A node has none: it cancels the
-    /// tickets that it does not use.
-    routes: RouteIndex,
-    /// The slots whose record may have changed since `routes` was updated.
+    /// The circuits as of the last [`Scheduler::update_records`]. A node has none: it cancels the
+    /// offer ids that it does not use.
+    circuits: CircuitIndex,
+    /// The slots whose record may have changed since `circuits` was updated.
     unindexed_slots: BTreeSet<Slot>,
 }
 
@@ -100,7 +102,7 @@ struct ResolutionTask {
     finished_pass_count: u64,
     waiters: Vec<oneshot::Sender<CloseResult>>,
     status: Option<ResolutionStatus>,
-    abandoned_stake_sat: Option<u64>,
+    abandoned_value_at_risk_sat: Option<u64>,
     /// Whether the channel is resolved too deeply for a reorganization.
     is_final: bool,
 }
@@ -108,15 +110,15 @@ struct ResolutionTask {
 impl Scheduler {
     pub fn new(
         backend: Arc<dyn Backend>,
-        follower: Follower,
+        chain_tracker: ChainTracker,
         config: OnChainConfig,
         events: mpsc::Sender<OnChainEvent>,
     ) -> Self {
         Self {
-            wallet: Wallet::new(backend.clone(), follower.clone()),
-            fee_estimator: FeeEstimator::new(follower.get_rpc().clone()),
+            wallet: Wallet::new(backend.clone(), chain_tracker.clone()),
+            fee_estimator: FeeEstimator::new(chain_tracker.get_rpc().clone()),
             backend,
-            follower,
+            chain_tracker,
             events,
             config,
             claimable_htlcs: Mutex::default(),
@@ -156,7 +158,7 @@ impl Scheduler {
         let is_changed = match table.entries.get_mut(&slot) {
             Some(entry) => entry.merge_record(record),
             None => {
-                self.follower
+                self.chain_tracker
                     .watch_funding(funding_outpoint, min_funding_height);
                 table.index.insert_funding_outpoint(slot, funding_outpoint);
                 table.entries.insert(
@@ -184,8 +186,8 @@ impl Scheduler {
             is_close_requested && table.record_close_reason(slot, CloseReason::Requested);
         if (is_closing && is_changed) || is_new_request {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
-        } else if is_new && self.follower.get_spend(&funding_outpoint).is_found() {
-            // The follower announces no change for a spend that it knew before the record arrived.
+        } else if is_new && self.chain_tracker.get_spend(&funding_outpoint).is_found() {
+            // The chain tracker announces no change for a spend that it knew before the record arrived.
             self.schedule_pass(&mut table, slot, CloseReason::FundingSpent);
         }
     }
@@ -204,11 +206,11 @@ impl Scheduler {
         self.table.lock().entries.get(&slot)?.remote_secret
     }
 
-    pub fn get_abandoned_stake_sat(&self, slot: Slot) -> Option<u64> {
+    pub fn get_abandoned_value_at_risk_sat(&self, slot: Slot) -> Option<u64> {
         let mut table = self.table.lock();
         let task = table.get_task(slot)?;
         // A pass that is due or running may have a new preimage or a lower estimate.
-        (task.abandoned_stake_sat).filter(|_| !task.is_due && task.cache.is_some())
+        (task.abandoned_value_at_risk_sat).filter(|_| !task.is_due && task.cache.is_some())
     }
 
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
@@ -235,35 +237,44 @@ impl Scheduler {
         )
     }
 
-    /// Lists the routes into `slot` whose forward is neither in its state nor in a pending step.
-    pub fn list_routes_into(&self, slot: Slot) -> Vec<Route> {
+    /// Lists the circuits into `slot` whose forward is neither in its state nor in a pending step.
+    pub fn list_circuits_into(&self, slot: Slot) -> Vec<PaymentCircuit> {
         let table = self.table.lock();
         let Some(Entry { record, .. }) = table.entries.get(&slot) else {
             return Vec::new();
         };
-        let is_unlisted = |route: &Route| {
+        let is_unlisted = |circuit: &PaymentCircuit| {
             !record.list_offered_htlcs().any(|offered| {
-                (offered.ticket, offered.amount_msat) == (route.ticket, route.amount_msat)
+                (offered.offer_id, offered.amount_msat) == (circuit.offer_id, circuit.amount_msat)
                     && matches!(offered.backing, Backing::Forward(_))
             })
         };
-        Vec::from_iter(table.routes.list_unused_routes(record).filter(is_unlisted))
+        Vec::from_iter(
+            table
+                .circuits
+                .list_unused_circuits(record)
+                .filter(is_unlisted),
+        )
     }
 
-    /// Lists the source, the ticket and the payment hash of each certified route into `slot`.
-    pub fn list_route_sources(&self, slot: Slot) -> Vec<(Source, Ticket, [u8; 32])> {
-        let mut sources = Vec::new();
-        for (&source_slot, entry) in &self.table.lock().entries {
-            let routes = (entry.record.state.list_routes()).filter(|(_, route)| route.slot == slot);
-            sources.extend(routes.map(|(live, route)| {
-                let source = Source {
-                    slot: source_slot,
+    /// Lists the incoming HTLC, the offer id and the payment hash of each certified circuit into `slot`.
+    pub fn list_incoming_htlcs_with_circuits(
+        &self,
+        slot: Slot,
+    ) -> Vec<(IncomingHtlcId, OfferId, [u8; 32])> {
+        let mut incoming_htlc_ids = Vec::new();
+        for (&incoming_slot, entry) in &self.table.lock().entries {
+            let circuits =
+                (entry.record.state.list_circuits()).filter(|(_, circuit)| circuit.slot == slot);
+            incoming_htlc_ids.extend(circuits.map(|(live, circuit)| {
+                let incoming_htlc_id = IncomingHtlcId {
+                    slot: incoming_slot,
                     htlc_id: live.htlc.id,
                 };
-                (source, route.ticket, live.htlc.payment_hash)
+                (incoming_htlc_id, circuit.offer_id, live.htlc.payment_hash)
             }));
         }
-        sources
+        incoming_htlc_ids
     }
 
     /// Returns the known preimages of the incoming HTLCs of `slot`.
@@ -288,9 +299,9 @@ impl Scheduler {
 
     /// A failed look-up counts as unspent: a needless close attempt is cheaper than a missed deadline.
     fn may_be_open(&self, funding_outpoint: &OutPoint) -> bool {
-        self.follower.get_search_stage(funding_outpoint) == Some(SearchStage::Failed)
+        self.chain_tracker.get_search_stage(funding_outpoint) == Some(SearchStage::Failed)
             || self
-                .follower
+                .chain_tracker
                 .get_unspent_output(funding_outpoint)
                 .is_found()
     }
@@ -300,7 +311,7 @@ impl Scheduler {
         compute_deadline(
             record,
             &table.collect_preimages(slot),
-            table.routes.list_unused_routes(record),
+            table.circuits.list_unused_circuits(record),
             limits,
             &self.config,
         )
@@ -311,9 +322,9 @@ impl Table {
     fn update_routes(&mut self) {
         for slot in std::mem::take(&mut self.unindexed_slots) {
             let record = &self.entries[&slot].record;
-            let certified = record.state.list_routes().map(|(_, route)| route);
-            let routes = certified.chain(record.pending_routes.iter().copied());
-            self.routes.replace_routes(slot, routes);
+            let certified = record.state.list_circuits().map(|(_, circuit)| circuit);
+            let circuits = certified.chain(record.pending_circuits.iter().copied());
+            self.circuits.replace_circuits(slot, circuits);
         }
     }
 
@@ -373,9 +384,9 @@ impl Entry {
         if is_newer || has_new_steps {
             self.record.pending_steps = record.pending_steps;
         }
-        // A route can be new although its step is not, once the step's settings are known.
-        if is_newer || !record.pending_routes.is_empty() {
-            self.record.pending_routes = record.pending_routes;
+        // A circuit can be new although its step is not, once the step's settings are known.
+        if is_newer || !record.pending_circuits.is_empty() {
+            self.record.pending_circuits = record.pending_circuits;
         }
         // Every read of a quorum has the version that closes, so new versions replace the old.
         let has_new_versions = (record.ballot_versions.iter())
@@ -399,7 +410,7 @@ impl ResolutionTask {
             finished_pass_count: 0,
             waiters: Vec::new(),
             status: None,
-            abandoned_stake_sat: None,
+            abandoned_value_at_risk_sat: None,
             is_final: false,
         }
     }

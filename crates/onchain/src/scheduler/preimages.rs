@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use lnquorum_channel::Side;
 use lnquorum_ledger::LedgerView;
-use lnquorum_protocol::{LiveHtlc, PreimageHeights, Slot, Source};
+use lnquorum_protocol::{IncomingHtlcId, LiveHtlc, PreimageHeights, Slot};
 
 use super::{Entry, Scheduler, Table};
-use crate::stake::{ClaimableHtlcs, is_fulfillment_effective};
+use crate::value_at_risk::{ClaimableHtlcs, is_fulfillment_effective};
 use crate::{CloseReason, Role};
 
 impl Scheduler {
@@ -45,12 +45,15 @@ impl Scheduler {
         }
     }
 
-    pub fn has_preimage(&self, source: Source, payment_hash: [u8; 32]) -> bool {
-        (self.table.lock().entries.get(&source.slot))
-            .is_some_and(|entry| entry.preimages.has_preimage(source.htlc_id, payment_hash))
+    pub fn has_preimage(&self, incoming_htlc_id: IncomingHtlcId, payment_hash: [u8; 32]) -> bool {
+        (self.table.lock().entries.get(&incoming_htlc_id.slot)).is_some_and(|entry| {
+            entry
+                .preimages
+                .has_preimage(incoming_htlc_id.htlc_id, payment_hash)
+        })
     }
 
-    /// Records and returns the incoming HTLCs of `slot` that count toward its stake at `height`.
+    /// Records and returns the incoming HTLCs of `slot` that count toward its value at risk at `height`.
     pub fn update_claimable_htlcs(&self, slot: Slot, height: u32) -> ClaimableHtlcs {
         // The peer may not have timed an HTLC out, so only a process that distrusts the node
         // rejects a late preimage.
@@ -74,14 +77,14 @@ impl Scheduler {
     /// Runs [`Self::update_claimable_htlcs`] on all channels, so that an outage before a close
     /// makes no known preimage late.
     pub fn record_claimable_htlcs(&self) {
-        if let Some(height) = self.follower.get_height() {
+        if let Some(height) = self.chain_tracker.get_height() {
             for state in self.list_states() {
                 self.update_claimable_htlcs(state.slot, height);
             }
         }
     }
 
-    /// Counts the incoming HTLCs of `slot` toward its stake if `heights` shows a timely record.
+    /// Counts the incoming HTLCs of `slot` toward its value at risk if `heights` shows a timely record.
     pub fn record_preimage_heights(&self, slot: Slot, heights: &PreimageHeights) {
         if let Some(Entry { record, .. }) = self.table.lock().entries.get(&slot) {
             (self.claimable_htlcs.lock().entry(slot).or_default()).record_heights(record, heights);
@@ -91,21 +94,26 @@ impl Scheduler {
     /// Tells whether the forward of `incoming`, an HTLC of `slot`, is claimed on the ledger, or has a
     /// fulfillment that [takes effect](is_fulfillment_effective).
     fn is_forward_paid(&self, table: &Table, slot: Slot, incoming: &LiveHtlc) -> bool {
-        let Some(route) = incoming.get_route() else {
+        let Some(circuit) = incoming.get_circuit() else {
             return false;
         };
-        let state = (table.entries.get(&route.slot)).map(|entry| &entry.record.state);
+        let state = (table.entries.get(&circuit.slot)).map(|entry| &entry.record.state);
         let outgoing = state.and_then(|state| Some((state, state.channel.as_ref()?)));
         outgoing.is_some_and(|(state, channel)| {
             let payment_hash = &incoming.htlc.payment_hash;
-            let is_claimed = (channel.find_offered_htlc(route.ticket)).is_some_and(|live| {
-                live.htlc.amount_msat == route.amount_msat
+            let is_claimed = (channel.find_offered_htlc(circuit.offer_id)).is_some_and(|live| {
+                live.htlc.amount_msat == circuit.amount_msat
                     && live.htlc.payment_hash == *payment_hash
-            }) && channel.has_confirmed_claim(payment_hash, &self.follower);
-            let mut sources = channel.tickets.fulfilled.iter().map(|item| item.source);
+            }) && channel.has_confirmed_claim(payment_hash, &self.chain_tracker);
+            let mut incoming_htlc_ids = channel
+                .offer_ids
+                .fulfilled
+                .iter()
+                .map(|item| item.incoming_htlc_id);
             is_claimed
-                || sources.any(|source| (source.slot, source.htlc_id) == (slot, incoming.htlc.id))
-                    && is_fulfillment_effective(state, channel, route, &self.follower)
+                || incoming_htlc_ids.any(|incoming_htlc_id| {
+                    (incoming_htlc_id.slot, incoming_htlc_id.htlc_id) == (slot, incoming.htlc.id)
+                }) && is_fulfillment_effective(state, channel, circuit, &self.chain_tracker)
         })
     }
 }

@@ -14,7 +14,7 @@ use crate::resolver::{Pass, PassCache, Progress};
 use crate::{CloseReason, OnChainError};
 
 const MAX_CONCURRENT_PASS_COUNT: usize = 256;
-/// The rest of the passes are reserved for channels that have funds at stake and have not failed.
+/// The rest of the passes are reserved for channels that have funds at risk and have not failed.
 const MAX_BACKGROUND_PASS_COUNT: usize = 192;
 /// How often a channel with unconfirmed transactions is checked for an eviction or a fee rise.
 const MEMPOOL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ impl Priority {
 impl Scheduler {
     /// Runs passes until the future is dropped.
     pub async fn run(self: Arc<Self>) {
-        let mut changes = self.follower.subscribe_changes();
+        let mut changes = self.chain_tracker.subscribe_changes();
         changes.mark_changed();
         let mut passes = JoinSet::new();
         loop {
@@ -111,10 +111,10 @@ impl Scheduler {
             deadline: htlc_deadline.unwrap_or(u32::MAX),
         };
         if let Some(spend) = self
-            .follower
+            .chain_tracker
             .get_spend(&entry.funding_outpoint)
             .into_found()
-            && let Some(height) = self.follower.get_height()
+            && let Some(height) = self.chain_tracker.get_height()
             && let Some(channel) = &entry.record.state.channel
             && (channel
                 .setup
@@ -123,7 +123,7 @@ impl Scheduler {
             .is_some_and(|number| number < channel.history.count)
         {
             let view = FinalView {
-                ledger: &self.follower,
+                ledger: &self.chain_tracker,
                 depth: 1,
                 wallet_script: self.backend.get_cluster().wallet_script(),
             };
@@ -195,10 +195,11 @@ impl Scheduler {
         self.pass_finished.notify_waiters();
         task.status = cache.status.clone();
         task.cache = Some(cache);
-        task.abandoned_stake_sat = None;
+        task.abandoned_value_at_risk_sat = None;
         let delay = match result {
-            Err(OnChainError::NotWorthFee { stake_sat }) => {
-                (task.abandoned_stake_sat, task.failure_count) = (Some(stake_sat), 0);
+            Err(OnChainError::NotWorthFee { value_at_risk_sat }) => {
+                (task.abandoned_value_at_risk_sat, task.failure_count) =
+                    (Some(value_at_risk_sat), 0);
                 None
             }
             Err(OnChainError::AwaitingBlock(_)) => {

@@ -47,7 +47,7 @@ impl Scheduler {
 
     /// Lists the channels that are closing or have a spent funding output.
     pub fn list_closing_slots(&self) -> BTreeSet<Slot> {
-        let spent_outpoints = self.follower.list_spent_outpoints();
+        let spent_outpoints = self.chain_tracker.list_spent_outpoints();
         let table = self.table.lock();
         let spent_slots =
             (spent_outpoints.into_iter()).flat_map(|spent| table.index.list_funded_slots(spent));
@@ -60,7 +60,7 @@ impl Scheduler {
         let horizon = height.saturating_add(self.backend.get_limits().min_expiry_gap_blocks);
         let table = self.table.lock();
         let expiring_slots = table.index.list_expiring_slots(horizon);
-        BTreeSet::from_iter(expiring_slots.chain(table.routes.list_expiring_slots(horizon)))
+        BTreeSet::from_iter(expiring_slots.chain(table.circuits.list_expiring_slots(horizon)))
     }
 
     /// Schedules a pass on each of [`Self::list_closing_slots`].
@@ -73,7 +73,7 @@ impl Scheduler {
     /// Starts closing every open channel that has reached a deadline. The records must be current:
     /// an HTLC in an old one may have been settled since.
     pub fn check_deadlines(&self) {
-        if let Some(height) = self.follower.get_height() {
+        if let Some(height) = self.chain_tracker.get_height() {
             self.check_deadlines_at(height);
         }
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use futures::{StreamExt, stream};
-use lnquorum_ledger::{Follower, LedgerView, RpcError};
+use lnquorum_ledger::{ChainTracker, LedgerView, RpcError};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -141,7 +141,7 @@ impl From<SubmitError> for crate::OnChainError {
 /// Announces and restores unconfirmed transactions.
 pub struct Tracker {
     get_confirmation_depth: Box<dyn Fn() -> u32 + Send + Sync>,
-    follower: Follower,
+    chain_tracker: ChainTracker,
     entries: Mutex<BTreeMap<Option<OutPoint>, Entry>>,
 }
 
@@ -156,19 +156,19 @@ struct Entry {
 
 impl Tracker {
     pub(crate) fn new(
-        follower: Follower,
+        chain_tracker: ChainTracker,
         get_confirmation_depth: impl Fn() -> u32 + Send + Sync + 'static,
     ) -> Self {
         Self {
             get_confirmation_depth: Box::new(get_confirmation_depth),
-            follower,
+            chain_tracker,
             entries: Mutex::default(),
         }
     }
 
     /// Reads the status of the transaction `txid`, whose inputs are `outpoints`.
     pub async fn read_status(&self, txid: Txid, outpoints: &[OutPoint]) -> SpendStatus {
-        (ChainSnapshot::read_index(&self.follower, outpoints).await)
+        (ChainSnapshot::read_index(&self.chain_tracker, outpoints).await)
             .compute_status(outpoints, |spender| spender == txid)
     }
 
@@ -181,7 +181,7 @@ impl Tracker {
     ) -> Result<Txid, SubmitError> {
         // Signing takes time, so the caller's own read is outdated.
         if spend.conflict_policy == ConflictPolicy::Yield {
-            let snapshot = ChainSnapshot::read_index(&self.follower, &spend.inputs).await;
+            let snapshot = ChainSnapshot::read_index(&self.chain_tracker, &spend.inputs).await;
             let is_replaceable = |txid| spend.txids.contains(&txid) || Some(txid) == replaced_txid;
             let conflict = snapshot.find_mempool_conflict(is_replaceable);
             if let Some(outpoint) = conflict.map_err(SubmitError::UnreadMempool)? {
@@ -259,9 +259,9 @@ impl Tracker {
 
     /// Checks each transaction at each block, until the future is dropped.
     pub(crate) async fn run(&self) {
-        let mut changes = self.follower.subscribe_changes();
+        let mut changes = self.chain_tracker.subscribe_changes();
         loop {
-            let (height, now) = (self.follower.get_height(), Instant::now());
+            let (height, now) = (self.chain_tracker.get_height(), Instant::now());
             let is_due = |entry: &&Entry| {
                 height.is_some() && entry.checked_height != height
                     || entry.retry_at.is_some_and(|time| time <= now)
@@ -289,7 +289,7 @@ impl Tracker {
         let spend = Arc::new(spend);
         let entry = Entry {
             spend: spend.clone(),
-            checked_height: self.follower.get_height(),
+            checked_height: self.chain_tracker.get_height(),
             retry_at: None,
             is_loaded,
         };
@@ -305,8 +305,8 @@ impl Tracker {
     }
 
     async fn check_spend(&self, spend: Arc<TrackedSpend>) {
-        let height = self.follower.get_height();
-        let status = (ChainSnapshot::read_index(&self.follower, &spend.inputs).await)
+        let height = self.chain_tracker.get_height();
+        let status = (ChainSnapshot::read_index(&self.chain_tracker, &spend.inputs).await)
             .compute_status(&spend.inputs, |txid| spend.txids.contains(&txid));
         // A newer spend may have replaced this one during the read.
         let is_current = |entry: &Entry| Arc::ptr_eq(&entry.spend, &spend);
@@ -358,7 +358,7 @@ impl Tracker {
         versions: &[SpendVersion],
         conflict_policy: ConflictPolicy,
     ) -> Result<Txid, RpcError> {
-        let rpc = self.follower.get_rpc();
+        let rpc = self.chain_tracker.get_rpc();
         let mut last_error = RpcError::Malformed("a tracked transaction has no version".into());
         for SpendVersion { transaction, child } in versions {
             let result = match conflict_policy {

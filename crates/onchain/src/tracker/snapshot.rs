@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_ledger::{ConfirmedSpend, Follower, LedgerView, RpcClient, RpcError};
+use lnquorum_ledger::{ChainTracker, ConfirmedSpend, LedgerView, RpcClient, RpcError};
 
 /// What is known of the spend of one input.
 #[derive(Clone, Debug)]
@@ -61,21 +61,25 @@ pub(crate) struct ChainSnapshot {
 }
 
 impl ChainSnapshot {
-    /// Reads the mempool and the index of `follower`, which has only recent spends of wallet outputs.
-    pub async fn read_index(follower: &Follower, outpoints: &[OutPoint]) -> Self {
-        let spenders = follower.get_rpc().get_mempool_spenders(outpoints).await;
+    /// Reads the mempool and the index of `chain_tracker`, which has only recent spends of wallet outputs.
+    pub async fn read_index(chain_tracker: &ChainTracker, outpoints: &[OutPoint]) -> Self {
+        let spenders = chain_tracker
+            .get_rpc()
+            .get_mempool_spenders(outpoints)
+            .await;
         let read_state = |index: usize, outpoint: &OutPoint| {
             let spender = spenders.as_ref().map(|spenders| spenders[index]);
             let (txid, depth) = if let Ok(txid @ Some(_)) = spender {
                 (txid, 0)
-            } else if let Some(spend) = follower.get_spend(outpoint).into_found() {
+            } else if let Some(spend) = chain_tracker.get_spend(outpoint).into_found() {
                 (Some(spend.transaction.compute_txid()), spend.depth)
-            } else if let Some(depth) = follower.get_account_spend_depth(outpoint).into_found() {
+            } else if let Some(depth) = chain_tracker.get_account_spend_depth(outpoint).into_found()
+            {
                 (None, depth)
             } else {
                 return match spender {
                     Err(error) => InputState::Unknown(error.clone()),
-                    Ok(_) if is_indexed(follower, outpoint) => InputState::Unspent,
+                    Ok(_) if is_indexed(chain_tracker, outpoint) => InputState::Unspent,
                     Ok(_) => InputState::NotInMempool,
                 };
             };
@@ -180,9 +184,9 @@ impl ChainSnapshot {
     }
 }
 
-/// Tells whether `follower` would have a recent spend of `outpoint`, a wallet output or a watched one.
-fn is_indexed(follower: &Follower, outpoint: &OutPoint) -> bool {
-    follower.get_height().is_some()
-        && follower.get_search_stage(outpoint).is_none()
-        && (follower.is_history_known(outpoint) || follower.is_balance_known())
+/// Tells whether `chain_tracker` would have a recent spend of `outpoint`, a wallet output or a watched one.
+fn is_indexed(chain_tracker: &ChainTracker, outpoint: &OutPoint) -> bool {
+    chain_tracker.get_height().is_some()
+        && chain_tracker.get_search_stage(outpoint).is_none()
+        && (chain_tracker.is_history_known(outpoint) || chain_tracker.is_balance_known())
 }

@@ -2,7 +2,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::{TxIn, transaction::Version};
 use futures::future::BoxFuture;
-use lnquorum_ledger::{FollowerConfig, RpcClient, RpcTransport};
+use lnquorum_ledger::{ChainTrackerConfig, RpcClient, RpcTransport};
 
 use super::snapshot::InputState;
 use super::*;
@@ -146,9 +146,10 @@ impl RpcTransport for SilentTransport {
 #[tokio::test(start_paused = true)]
 async fn announced_spend_does_not_displace_a_restored_one() {
     let rpc = RpcClient::with_transport(Arc::new(SilentTransport));
-    let tracker = Tracker::new(Follower::start(rpc, FollowerConfig::default()), || {
-        CONFIRMATION_DEPTH
-    });
+    let tracker = Tracker::new(
+        ChainTracker::start(rpc, ChainTrackerConfig::default()),
+        || CONFIRMATION_DEPTH,
+    );
     let steps = [
         (Restoration::Denied, true),
         (Restoration::Denied, true),

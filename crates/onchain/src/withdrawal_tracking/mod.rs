@@ -151,7 +151,7 @@ impl Wallet {
         };
         let confirmation_depth = self.backend.get_limits().confirmation_depth;
         for withdrawal in files.list_transactions().await? {
-            if withdrawal.is_final(&self.follower, confirmation_depth) {
+            if withdrawal.is_final(&self.chain_tracker, confirmation_depth) {
                 files.remove_transaction(&withdrawal).await?;
             } else {
                 withdrawals.insert(withdrawal.get_first_input(), Arc::new(withdrawal));
@@ -193,10 +193,11 @@ impl Wallet {
     /// Looks for untracked withdrawals in the files, on the voters and in the mempool at each block, until
     /// the future is dropped. They are from before a restart, from another host, or from a command that has exited.
     pub(super) async fn adopt_withdrawals(&self, role: Role) {
-        let (mut changes, mut searched_height) = (self.follower.subscribe_changes(), None);
+        let (mut changes, mut searched_height) = (self.chain_tracker.subscribe_changes(), None);
         changes.mark_changed();
         while role == Role::Node && changes.changed().await.is_ok() {
-            let height = (self.follower.get_height()).filter(|_| self.follower.is_balance_known());
+            let height =
+                (self.chain_tracker.get_height()).filter(|_| self.chain_tracker.is_balance_known());
             if height.is_some() && height != searched_height {
                 let replication = self.replicate_withdrawals().await;
                 match replication.and(self.search_withdrawals().await.map_err(Into::into)) {
@@ -209,12 +210,16 @@ impl Wallet {
 
     async fn search_withdrawals(&self) -> Result<(), RpcError> {
         let cluster = self.backend.get_cluster();
-        let outputs = (self.follower.list_account_outputs(cluster, &Account::ALL)).await?;
+        let outputs = (self
+            .chain_tracker
+            .list_account_outputs(cluster, &Account::ALL))
+        .await?;
         let spenders =
             (outputs.iter()).filter_map(|output| Some((output.spending_txid?, output.account)));
         for (txid, account) in BTreeMap::from_iter(spenders) {
             if !self.tracker.is_tracked(txid)
-                && let Some(transaction) = find_transaction(self.follower.get_rpc(), txid).await
+                && let Some(transaction) =
+                    find_transaction(self.chain_tracker.get_rpc(), txid).await
                 && Withdrawal::LOCK_TIMES.contains(&transaction.lock_time.to_consensus_u32())
             {
                 if let Err(error) = self.store_withdrawal(account, &transaction).await {

@@ -8,7 +8,7 @@ use crate::ledger::{LedgerView, Lookup};
 use crate::{Channel, END_DEPTH, HtlcRouting, Limits, SlotState, ValidationContext};
 
 impl Channel {
-    /// Tells whether the incoming HTLC `htlc_id` is finished, or can never get a route.
+    /// Tells whether the incoming HTLC `htlc_id` is finished, or can never get a circuit.
     pub fn is_finished_or_barred(&self, htlc_id: u64) -> bool {
         self.is_incoming_finished(htlc_id)
             || (self.find_htlc(Side::Remote, htlc_id))
@@ -22,9 +22,10 @@ impl Budget {
     pub fn is_obsolete(&self, paid: &Channel) -> bool {
         match self.purpose {
             BudgetPurpose::Incoming(htlc) => paid.is_finished_or_barred(htlc.id),
-            BudgetPurpose::Outgoing(_, route) => {
-                paid.is_forward_released(route.ticket)
-                    || (paid.tickets.fulfilled.iter()).any(|item| item.ticket == route.ticket)
+            BudgetPurpose::Outgoing(_, circuit) => {
+                paid.is_forward_released(circuit.offer_id)
+                    || (paid.offer_ids.fulfilled.iter())
+                        .any(|item| item.offer_id == circuit.offer_id)
             }
             BudgetPurpose::Retirement => false,
         }
@@ -76,8 +77,8 @@ impl Budget {
         };
         (ledger.get_height()).is_some_and(|height| height >= htlc.cltv_expiry.saturating_add(depth))
             || are_outputs_spent(incoming, htlc.amount_msat, ledger, depth)
-            || (self.get_route().zip(paid)).is_some_and(|(route, paid)| {
-                are_outputs_spent(paid, route.amount_msat, ledger, depth)
+            || (self.get_circuit().zip(paid)).is_some_and(|(circuit, paid)| {
+                are_outputs_spent(paid, circuit.amount_msat, ledger, depth)
             })
     }
 }
@@ -105,10 +106,10 @@ impl ValidationContext<'_> {
         budget: &Budget,
         inspect: impl FnOnce(Option<&Channel>) -> bool,
     ) -> bool {
-        let Some(route) = budget.get_route() else {
+        let Some(circuit) = budget.get_circuit() else {
             return inspect(state.channel.as_ref());
         };
-        let paid = self.get_state(route.slot).ok();
+        let paid = self.get_state(circuit.slot).ok();
         inspect(paid.as_ref().and_then(|paid| paid.channel.as_ref()))
     }
 }

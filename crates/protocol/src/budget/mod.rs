@@ -19,7 +19,7 @@ pub use sizing::*;
 pub use statements::*;
 
 use crate::transition::require_evidence;
-use crate::{Refusal, Route, Rule, Slot, SlotState};
+use crate::{PaymentCircuit, Refusal, Rule, Slot, SlotState};
 
 /// The most budgets and retirements in one state.
 pub const MAX_BUDGET_COUNT: usize = 2048;
@@ -68,7 +68,7 @@ pub enum BudgetTarget {
         /// The peer's id for the HTLC.
         htlc_id: u64,
     },
-    /// The timeout of the forward on the current route of this incoming HTLC.
+    /// The timeout of the forward on the current circuit of this incoming HTLC.
     Outgoing {
         /// The peer's id for the incoming HTLC.
         htlc_id: u64,
@@ -98,8 +98,8 @@ pub struct Budget {
 pub enum BudgetPurpose {
     /// The close of the budget's own channel, and the claim of this HTLC.
     Incoming(Htlc),
-    /// The close of the route's channel, and the timeout of this incoming HTLC's forward.
-    Outgoing(Htlc, Route),
+    /// The close of the circuit's channel, and the timeout of this incoming HTLC's forward.
+    Outgoing(Htlc, PaymentCircuit),
     /// A maintenance transaction.
     Retirement,
 }
@@ -113,10 +113,10 @@ impl Budget {
         }
     }
 
-    /// Returns the route of an outgoing budget.
-    pub fn get_route(&self) -> Option<Route> {
+    /// Returns the circuit of an outgoing budget.
+    pub fn get_circuit(&self) -> Option<PaymentCircuit> {
         match self.purpose {
-            BudgetPurpose::Outgoing(_, route) => Some(route),
+            BudgetPurpose::Outgoing(_, circuit) => Some(circuit),
             BudgetPurpose::Incoming(_) | BudgetPurpose::Retirement => None,
         }
     }
@@ -125,7 +125,7 @@ impl Budget {
     pub fn get_paid_slot(&self, slot: Slot) -> Option<Slot> {
         match self.purpose {
             BudgetPurpose::Incoming(_) => Some(slot),
-            BudgetPurpose::Outgoing(_, route) => Some(route.slot),
+            BudgetPurpose::Outgoing(_, circuit) => Some(circuit.slot),
             BudgetPurpose::Retirement => None,
         }
     }
@@ -147,24 +147,32 @@ impl SlotState {
         self.budgets.iter().find(|budget| budget.id == id)
     }
 
-    /// Yields the admitted budgets of the incoming HTLC `htlc_id`: the outgoing ones for `route`, or the
+    /// Yields the admitted budgets of the incoming HTLC `htlc_id`: the outgoing ones for `circuit`, or the
     /// incoming ones if that is `None`.
     pub fn iter_admitted_budgets(
         &self,
         htlc_id: u64,
-        route: Option<Route>,
+        circuit: Option<PaymentCircuit>,
     ) -> impl Iterator<Item = &Budget> {
         self.budgets.iter().filter(move |budget| {
             budget.is_admitted
                 && budget.get_incoming_htlc().map(|htlc| htlc.id) == Some(htlc_id)
-                && budget.get_route() == route
+                && budget.get_circuit() == circuit
         })
     }
 
-    /// Requires both budgets of the forward of the incoming HTLC `htlc_id` on `route`, of any value.
-    pub(crate) fn check_admitted_budgets(&self, htlc_id: u64, route: Route) -> Result<(), Refusal> {
-        let is_admitted = |route| self.iter_admitted_budgets(htlc_id, route).next().is_some();
-        let are_admitted = is_admitted(None) && is_admitted(Some(route));
+    /// Requires both budgets of the forward of the incoming HTLC `htlc_id` on `circuit`, of any value.
+    pub(crate) fn check_admitted_budgets(
+        &self,
+        htlc_id: u64,
+        circuit: PaymentCircuit,
+    ) -> Result<(), Refusal> {
+        let is_admitted = |circuit| {
+            self.iter_admitted_budgets(htlc_id, circuit)
+                .next()
+                .is_some()
+        };
+        let are_admitted = is_admitted(None) && is_admitted(Some(circuit));
         require_evidence(Rule::FeeReserve, are_admitted, self.slot)
     }
 
@@ -174,14 +182,14 @@ impl SlotState {
     pub(crate) fn check_budget_values(
         &self,
         htlc_id: u64,
-        route: Route,
+        circuit: PaymentCircuit,
         share_sat: u64,
     ) -> Result<(), Refusal> {
-        self.check_admitted_budgets(htlc_id, route)?;
+        self.check_admitted_budgets(htlc_id, circuit)?;
         let is_sufficient = |budget: &Budget| covers_share(&budget.outputs, share_sat);
         Ok(Rule::FeeReserve.require(
             (self.iter_admitted_budgets(htlc_id, None)).any(is_sufficient)
-                && (self.iter_admitted_budgets(htlc_id, Some(route))).all(is_sufficient),
+                && (self.iter_admitted_budgets(htlc_id, Some(circuit))).all(is_sufficient),
             format_args!("two budgets for a share of {share_sat} sat"),
             "a smaller one, or one with too many outputs",
         )?)

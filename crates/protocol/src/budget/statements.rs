@@ -69,7 +69,7 @@ pub struct CloseRecord {
     pub report: SlotReport,
     /// The slots whose certified states have an admitted outgoing budget for the channel, in slot order.
     /// The voter counts toward a quorum only once the same voter has returned their records too.
-    pub source_slots: Vec<Slot>,
+    pub incoming_slots: Vec<Slot>,
 }
 
 impl Cluster {

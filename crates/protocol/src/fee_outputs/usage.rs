@@ -50,14 +50,14 @@ impl SlotState {
         &self,
         get_state: impl Fn(Slot) -> Option<Arc<SlotState>>,
     ) -> impl Iterator<Item = &Htlc> {
-        self.list_routes().filter_map(move |(live, route)| {
+        self.list_circuits().filter_map(move |(live, circuit)| {
             let is_offered = |state: Arc<SlotState>| {
                 (state.channel.as_ref())
-                    .is_some_and(|channel| channel.find_offered_htlc(route.ticket).is_some())
+                    .is_some_and(|channel| channel.find_offered_htlc(circuit.offer_id).is_some())
             };
-            (needs_budget(route.amount_msat)
-                && self.check_admitted_budgets(live.htlc.id, route).is_err()
-                && get_state(route.slot).is_some_and(is_offered))
+            (needs_budget(circuit.amount_msat)
+                && self.check_admitted_budgets(live.htlc.id, circuit).is_err()
+                && get_state(circuit.slot).is_some_and(is_offered))
             .then_some(&live.htlc)
         })
     }

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{SetEntry, Slot, Source};
+use crate::{IncomingHtlcId, SetEntry, Slot};
 
 /// The part of the fee reserve that is set aside for an incoming HTLC and its forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -22,8 +22,8 @@ pub struct Allowance {
 
 impl Allowance {
     /// Returns the first HTLC.
-    pub fn get_source(&self) -> Source {
-        Source {
+    pub fn get_incoming_htlc_id(&self) -> IncomingHtlcId {
+        IncomingHtlcId {
             slot: self.slot,
             htlc_id: self.first_htlc_id,
         }

@@ -19,7 +19,7 @@ pub(crate) fn check_dust_of_format(
     }
     let exposure_msat: u64 = (channel.htlcs.iter())
         .filter(|live| live.htlc.offerer == offerer && channel.is_dust(live))
-        .filter(|live| offerer == Side::Local || live.get_route().is_some())
+        .filter(|live| offerer == Side::Local || live.get_circuit().is_some())
         .map(|live| live.htlc.amount_msat)
         .sum();
     Rule::DustExposure.require_at_most(

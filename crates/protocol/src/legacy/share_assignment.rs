@@ -2,30 +2,30 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{SetEntry, Slot, Source, Ticket};
+use crate::{IncomingHtlcId, OfferId, SetEntry, Slot};
 
-/// Gives the outgoing share of an incoming HTLC's allowances to one ticket. Each route needs its own
-/// confirmed assignment, because the close for an earlier route may have spent that share.
+/// Gives the outgoing share of an incoming HTLC's allowances to one offer id. Each circuit needs its own
+/// confirmed assignment, because the close for an earlier circuit may have spent that share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ShareAssignment {
     /// The incoming HTLC.
-    pub source: Source,
+    pub incoming_htlc_id: IncomingHtlcId,
     /// The outgoing channel.
     pub slot: Slot,
-    /// The forward's ticket in that channel.
-    pub ticket: Ticket,
+    /// The forward's offer id in that channel.
+    pub offer_id: OfferId,
 }
 
 impl SetEntry for ShareAssignment {
     fn get_key(&self) -> u32 {
-        self.source.slot
+        self.incoming_htlc_id.slot
     }
 
     fn get_amount_msat(&self) -> u64 {
         0
     }
 
-    /// An assignment is removed with the last allowance of its source.
+    /// An assignment is removed with the last allowance of its incoming HTLC.
     fn get_expiry(&self) -> u64 {
         u64::MAX
     }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Allowance, AllowanceTable, MerkleSet, ShareAssignment, Source};
+use crate::{Allowance, AllowanceTable, IncomingHtlcId, MerkleSet, ShareAssignment};
 
 /// What version 3 adds to an [`AllowanceTable`].
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct TableBacking {
-    /// At most one for each source. That source has an allowance which is no window.
+    /// At most one for each incoming HTLC. That incoming HTLC has an allowance which is no window.
     pub assignments: MerkleSet<ShareAssignment>,
     /// The allowances since the last confirmation, or since the upgrade. Without either, it is empty.
     unconfirmed_allowances: BTreeSet<Allowance>,
@@ -38,23 +38,31 @@ impl AllowanceTable {
 
     /// Tells whether the table has `assignment`, confirmed or not.
     pub fn has_assignment(&self, assignment: &ShareAssignment) -> bool {
-        self.find_assignment(assignment.source) == Some(*assignment)
+        self.find_assignment(assignment.incoming_htlc_id) == Some(*assignment)
     }
 
-    /// Returns the assignment of `source`.
-    fn find_assignment(&self, source: Source) -> Option<ShareAssignment> {
-        let leaf = self.backing.as_ref()?.assignments.get_leaf(source.slot);
-        let index = leaf.binary_search_by_key(&source, |assignment| assignment.source);
+    /// Returns the assignment of `incoming_htlc_id`.
+    fn find_assignment(&self, incoming_htlc_id: IncomingHtlcId) -> Option<ShareAssignment> {
+        let leaf = self
+            .backing
+            .as_ref()?
+            .assignments
+            .get_leaf(incoming_htlc_id.slot);
+        let index =
+            leaf.binary_search_by_key(&incoming_htlc_id, |assignment| assignment.incoming_htlc_id);
         Some(leaf[index.ok()?])
     }
 
-    /// Lists the allowances that are for `source` alone.
-    pub fn list_htlc_allowances(&self, source: Source) -> impl Iterator<Item = &Allowance> {
-        let allowances = self.get_allowances(source.slot);
-        let start =
-            allowances.partition_point(|allowance| allowance.first_htlc_id < source.htlc_id);
+    /// Lists the allowances that are for `incoming_htlc_id` alone.
+    pub fn list_htlc_allowances(
+        &self,
+        incoming_htlc_id: IncomingHtlcId,
+    ) -> impl Iterator<Item = &Allowance> {
+        let allowances = self.get_allowances(incoming_htlc_id.slot);
+        let start = allowances
+            .partition_point(|allowance| allowance.first_htlc_id < incoming_htlc_id.htlc_id);
         (allowances[start..].iter())
-            .take_while(move |allowance| allowance.first_htlc_id == source.htlc_id)
+            .take_while(move |allowance| allowance.first_htlc_id == incoming_htlc_id.htlc_id)
             .filter(|allowance| allowance.htlc_count == 1)
     }
 
@@ -70,18 +78,18 @@ impl AllowanceTable {
         is_new
     }
 
-    /// Removes `allowance`, and the assignment of a source that has no other.
+    /// Removes `allowance`, and the assignment of an incoming HTLC that has no other.
     pub(crate) fn remove_allowance(&mut self, allowance: &Allowance) {
         self.allowances.remove(allowance);
         if let Some(backing) = &mut self.backing {
             backing.unconfirmed_allowances.remove(allowance);
         }
         if self
-            .list_htlc_allowances(allowance.get_source())
+            .list_htlc_allowances(allowance.get_incoming_htlc_id())
             .next()
             .is_none()
         {
-            self.remove_assignment(allowance.get_source());
+            self.remove_assignment(allowance.get_incoming_htlc_id());
         }
     }
 
@@ -94,17 +102,17 @@ impl AllowanceTable {
         expired
     }
 
-    /// Adds `assignment` as unconfirmed, unless the table has it or its source has no allowance.
+    /// Adds `assignment` as unconfirmed, unless the table has it or its incoming HTLC has no allowance.
     pub(crate) fn insert_assignment(&mut self, assignment: ShareAssignment) {
         if self
-            .list_htlc_allowances(assignment.source)
+            .list_htlc_allowances(assignment.incoming_htlc_id)
             .next()
             .is_none()
             || self.has_assignment(&assignment)
         {
             return;
         }
-        self.remove_assignment(assignment.source);
+        self.remove_assignment(assignment.incoming_htlc_id);
         let backing = self.modify_backing();
         backing.assignments.insert(assignment);
         if backing.confirmed_version.is_some() {
@@ -122,8 +130,8 @@ impl AllowanceTable {
         (backing.is_upgraded, backing.confirmed_version) = (false, backing.takeover_version);
     }
 
-    fn remove_assignment(&mut self, source: Source) -> Option<ShareAssignment> {
-        let assignment = self.find_assignment(source)?;
+    fn remove_assignment(&mut self, incoming_htlc_id: IncomingHtlcId) -> Option<ShareAssignment> {
+        let assignment = self.find_assignment(incoming_htlc_id)?;
         let backing = self.modify_backing();
         backing.assignments.remove(&assignment);
         backing.unconfirmed_assignments.remove(&assignment);

@@ -10,9 +10,9 @@ const NODE_FEERATE_FACTOR: u64 = 2;
 pub const HTLC_TRANSACTION_WEIGHT: u64 = 1_124;
 
 impl Limits {
-    /// Returns the most that a transaction pays to rescue `stake_sat`.
-    pub fn compute_max_claim_fee_sat(&self, stake_sat: u64) -> u64 {
-        stake_sat.saturating_mul(self.max_claim_fee_percent.into()) / 100
+    /// Returns the most that a transaction pays to rescue `value_at_risk_sat`.
+    pub fn compute_max_claim_fee_sat(&self, value_at_risk_sat: u64) -> u64 {
+        value_at_risk_sat.saturating_mul(self.max_claim_fee_percent.into()) / 100
     }
 
     /// Returns the fee of `weight` at `max_bump_feerate_per_kw`.

@@ -162,7 +162,7 @@ impl ChannelClaims {
         let context = &channel.setup.context;
         let point = self.key.compute_point()?;
         let mut draft = Draft::new();
-        let (mut stake_sat, mut uncontested_fee_sat) = (0u64, 0u64);
+        let (mut value_at_risk_sat, mut uncontested_fee_sat) = (0u64, 0u64);
         for input in &self.inputs {
             Rule::ClaimDestination.require(
                 self.key.is_suitable(&input.claim),
@@ -186,7 +186,7 @@ impl ChannelClaims {
                 let fee_sat = compute_max_fee_sat(limits, input.value_sat, Some(weight));
                 uncontested_fee_sat = uncontested_fee_sat.saturating_add(fee_sat);
             } else {
-                stake_sat = stake_sat.saturating_add(input.value_sat);
+                value_at_risk_sat = value_at_risk_sat.saturating_add(input.value_sat);
             }
             draft.add_channel_input(input.outpoint, input.value_sat, plan, key);
         }
@@ -205,7 +205,7 @@ impl ChannelClaims {
             self.check_commitment(channel, commitment)?;
             if self.is_anchor_spend() {
                 let values = commitment.output.iter().map(|output| output.value.to_sat());
-                stake_sat = compute_max_stake_sat(channel);
+                value_at_risk_sat = compute_max_value_at_risk_sat(channel);
                 // The requester chooses the witness, so its size must not raise the cap.
                 terms.parent_weight = 4 * commitment.base_size() as u64 + FUNDING_WITNESS_WEIGHT;
                 terms.parent_fee_sat =
@@ -215,7 +215,7 @@ impl ChannelClaims {
             wallet_paid_weight = matches!(account, Account::Wallet | Account::FeeReserve)
                 .then_some(terms.weight + terms.parent_weight + WALLET_INPUT_WEIGHT);
         }
-        terms.max_fee_sat = compute_max_fee_sat(limits, stake_sat, wallet_paid_weight)
+        terms.max_fee_sat = compute_max_fee_sat(limits, value_at_risk_sat, wallet_paid_weight)
             .saturating_add(uncontested_fee_sat);
         Ok((
             draft,
@@ -315,18 +315,22 @@ fn is_uncontested(claim: &Claim) -> bool {
 
 /// Returns the most that a commitment's confirmation can protect: our balance and all HTLCs. Only
 /// the watchtower knows which preimages it has.
-fn compute_max_stake_sat(channel: &Channel) -> u64 {
+fn compute_max_value_at_risk_sat(channel: &Channel) -> u64 {
     let incoming = (channel.htlcs.iter().chain(&channel.replaced_htlcs))
         .filter(|live| live.htlc.offerer == Side::Remote);
     let amounts = incoming.map(|live| live.htlc.amount_msat);
     amounts.fold(channel.local_balance_msat, u64::saturating_add) / 1000
 }
 
-/// Returns the fee cap for `stake_sat`, and with `weight` also applies the feerate cap. A fee that
-/// the wallet pays needs it, because a hostile peer can inflate the stake with HTLCs that return to it.
-pub(super) fn compute_max_fee_sat(limits: &Limits, stake_sat: u64, weight: Option<u64>) -> u64 {
+/// Returns the fee cap for `value_at_risk_sat`, and with `weight` also applies the feerate cap. A fee that
+/// the wallet pays needs it, because a hostile peer can inflate the value at risk with HTLCs that return to it.
+pub(super) fn compute_max_fee_sat(
+    limits: &Limits,
+    value_at_risk_sat: u64,
+    weight: Option<u64>,
+) -> u64 {
     let feerate_cap_sat = weight.map_or(u64::MAX, |weight| limits.compute_max_bump_fee_sat(weight));
-    feerate_cap_sat.min(limits.compute_max_claim_fee_sat(stake_sat))
+    feerate_cap_sat.min(limits.compute_max_claim_fee_sat(value_at_risk_sat))
 }
 
 pub(super) fn draft_claims(

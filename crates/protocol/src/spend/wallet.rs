@@ -6,8 +6,8 @@ use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
 use crate::{
-    Act, Approval, Cluster, InvalidRequest, Limits, Missing, RecoveryPlan, Refusal, Rule, Slot,
-    ValidationContext, Withdrawal, WithdrawalPart, check_expiry,
+    AdminOperation, Approval, Cluster, InvalidRequest, Limits, Missing, RecoveryPlan, Refusal,
+    Rule, Slot, ValidationContext, Withdrawal, WithdrawalPart, check_expiry,
 };
 
 /// The most channels that one transaction funds. With the node's 128 inputs and a child, that is
@@ -159,7 +159,7 @@ fn verify_withdrawal<'a>(
     approval: &'a Approval,
     validation_context: &ValidationContext,
 ) -> Result<&'a Withdrawal, Refusal> {
-    let Act::Withdraw(withdrawal) = approval.verify(validation_context.cluster)? else {
+    let AdminOperation::Withdraw(withdrawal) = approval.verify(validation_context.cluster)? else {
         return Err(Rule::Withdrawal
             .build_violation("the approval of a withdrawal", "another act")
             .into());

@@ -11,8 +11,8 @@ use lnquorum_crypto::{
 };
 
 use super::{
-    Backing, Generation, HtlcRouting, LiveHtlc, Outcome, Route, Slot, SlotState, Source, Stage,
-    Ticket,
+    Backing, Generation, HtlcRouting, IncomingHtlcId, LiveHtlc, OfferId, Outcome, PaymentCircuit,
+    Slot, SlotState, Stage,
 };
 use crate::history::HistoryHead;
 use crate::spend::WalletInput;
@@ -67,8 +67,8 @@ pub struct Channel {
     pub replaced_numbers: Option<(u64, u64)>,
     /// HTLCs that have left `htlcs`, but that a live replaced version may have.
     pub replaced_htlcs: Vec<LiveHtlc>,
-    /// Which tickets are used, and what became of them.
-    pub tickets: TicketTable,
+    /// Which offer ids are used, and what became of them.
+    pub offer_ids: OfferIdTable,
     /// Whether `revoke_and_ack` was sent after `commitment_signed`, for retransmission.
     pub revoked_after_signing: bool,
     /// The fields that most channels lack. [`SlotState`] encodes them.
@@ -130,15 +130,15 @@ pub struct PeerSignatures {
     pub htlc_signatures: Vec<SchnorrSignature>,
 }
 
-/// The tickets of a channel's offered HTLCs.
+/// The offer ids of a channel's offered HTLCs.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct TicketTable {
-    /// Tickets below this one count as used.
-    pub floor: Ticket,
-    /// The used tickets from `floor` on.
-    pub used: Vec<Ticket>,
-    /// Tickets that will never be paid: cancelled, irrevocably failed, or only in revoked versions.
-    pub released: Vec<Ticket>,
+pub struct OfferIdTable {
+    /// Offer ids below this one count as used.
+    pub floor: OfferId,
+    /// The used offer ids from `floor` on.
+    pub used: Vec<OfferId>,
+    /// Offer ids that will never be paid: cancelled, irrevocably failed, or only in revoked versions.
+    pub released: Vec<OfferId>,
     /// Fulfilled forwards whose incoming HTLC is not known to be settled.
     pub fulfilled: Vec<Fulfillment>,
 }
@@ -146,10 +146,10 @@ pub struct TicketTable {
 /// The preimage of a fulfilled forward.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Fulfillment {
-    /// The forward's ticket.
-    pub ticket: Ticket,
+    /// The forward's offer id.
+    pub offer_id: OfferId,
     /// The incoming HTLC that the preimage settles.
-    pub source: Source,
+    pub incoming_htlc_id: IncomingHtlcId,
     /// The preimage.
     pub preimage: [u8; 32],
 }
@@ -214,19 +214,19 @@ impl Channel {
             .find(|live| live.htlc.offerer == offerer && live.htlc.id == id)
     }
 
-    /// Returns the offered HTLC with `ticket`, also if only a replaced version has it.
-    pub fn find_offered_htlc(&self, ticket: Ticket) -> Option<&LiveHtlc> {
+    /// Returns the offered HTLC with `offer_id`, also if only a replaced version has it.
+    pub fn find_offered_htlc(&self, offer_id: OfferId) -> Option<&LiveHtlc> {
         self.htlcs.iter().chain(&self.replaced_htlcs).find(
-            |live| matches!(live.link, HtlcRouting::Offered { ticket: used, .. } if used == ticket),
+            |live| matches!(live.link, HtlcRouting::Offered { offer_id: used, .. } if used == offer_id),
         )
     }
 
-    /// Tells whether `ticket` can never pay a forward whose incoming HTLC is live in an open channel.
-    /// Its preimage would stay in the state, so a used ticket with no HTLC and no preimage is unpaid.
-    pub fn is_forward_released(&self, ticket: Ticket) -> bool {
-        !self.tickets.is_unused(ticket)
-            && self.find_offered_htlc(ticket).is_none()
-            && (self.tickets.fulfilled.iter()).all(|fulfillment| fulfillment.ticket != ticket)
+    /// Tells whether `offer_id` can never pay a forward whose incoming HTLC is live in an open channel.
+    /// Its preimage would stay in the state, so a used offer id with no HTLC and no preimage is unpaid.
+    pub fn is_forward_released(&self, offer_id: OfferId) -> bool {
+        !self.offer_ids.is_unused(offer_id)
+            && self.find_offered_htlc(offer_id).is_none()
+            && (self.offer_ids.fulfilled.iter()).all(|fulfillment| fulfillment.offer_id != offer_id)
     }
 
     /// Tells whether every commitment that can still confirm has `live`, or its removal.
@@ -378,7 +378,7 @@ impl Channel {
 
 impl SlotState {
     /// Tells whether devices sign the peer's newest commitment only once it is certified. A payment
-    /// has no route that a watchtower reads, so its shares and statements would stay usable for good.
+    /// has no circuit that a watchtower reads, so its shares and statements would stay usable for good.
     pub fn has_new_payment(&self) -> bool {
         (self.channel.iter().flat_map(|channel| &channel.htlcs)).any(|live| {
             live.is_newly_offered()
@@ -389,11 +389,11 @@ impl SlotState {
         })
     }
 
-    /// Lists the incoming HTLCs that have a route, each with that route.
-    pub fn list_routes(&self) -> impl Iterator<Item = (&LiveHtlc, Route)> {
+    /// Lists the incoming HTLCs that have a circuit, each with that circuit.
+    pub fn list_circuits(&self) -> impl Iterator<Item = (&LiveHtlc, PaymentCircuit)> {
         (self.channel.iter())
             .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
-            .filter_map(|live| Some((live, live.get_route()?)))
+            .filter_map(|live| Some((live, live.get_circuit()?)))
     }
 
     /// Returns the number of the next commitment of ours to hold.
@@ -427,9 +427,9 @@ impl SlotState {
     }
 }
 
-impl TicketTable {
-    /// Tells whether `ticket` can still be offered or cancelled.
-    pub fn is_unused(&self, ticket: Ticket) -> bool {
-        ticket >= self.floor && !self.used.contains(&ticket)
+impl OfferIdTable {
+    /// Tells whether `offer_id` can still be offered or cancelled.
+    pub fn is_unused(&self, offer_id: OfferId) -> bool {
+        offer_id >= self.floor && !self.used.contains(&offer_id)
     }
 }

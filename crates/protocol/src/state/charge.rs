@@ -8,8 +8,8 @@ use lnquorum_channel::{CommitmentFormat, borsh_adapter};
 use crate::spend::{Purpose, SpendRequest};
 use crate::transition::require_evidence;
 use crate::{
-    Backing, ChargeList, Limits, LiveHtlc, Refusal, Rule, Slot, Source, Ticket, ValidationContext,
-    Violation,
+    Backing, ChargeList, IncomingHtlcId, Limits, LiveHtlc, OfferId, Refusal, Rule, Slot,
+    ValidationContext, Violation,
 };
 
 /// The period of a daily limit.
@@ -36,8 +36,8 @@ pub enum ChargeSubject {
     Payment {
         /// Its channel.
         slot: Slot,
-        /// Its ticket.
-        ticket: Ticket,
+        /// Its offer id.
+        offer_id: OfferId,
         /// Its hash.
         payment_hash: [u8; 32],
     },
@@ -53,19 +53,19 @@ pub enum ChargeSubject {
         OutPoint,
     ),
     /// The forward of this incoming HTLC, which is failed back although the peer can still claim it.
-    WriteOff(Source),
+    WriteOff(IncomingHtlcId),
 }
 
 impl Charge {
     /// Returns the charge for the HTLC `live` of `slot`, if the daily spending limit backs it.
     pub fn from_htlc(slot: Slot, live: &LiveHtlc, valid_until_s: u64) -> Option<Self> {
-        let (ticket, Backing::DailyLimit) = live.get_backing()? else {
+        let (offer_id, Backing::DailyLimit) = live.get_backing()? else {
             return None;
         };
         Some(Self {
             subject: ChargeSubject::Payment {
                 slot,
-                ticket,
+                offer_id,
                 payment_hash: live.htlc.payment_hash,
             },
             amount_msat: live.htlc.amount_msat,

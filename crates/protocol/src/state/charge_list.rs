@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::hash_tagged;
 
-use crate::{Charge, ChargeSubject, MerkleSet, SetEntry, Slot, Ticket};
+use crate::{Charge, ChargeSubject, MerkleSet, OfferId, SetEntry, Slot};
 
 /// Charges, of which no two are the same spend.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -49,17 +49,17 @@ impl ChargeList {
             .map(|listed| &listed.charge)
     }
 
-    /// Lists the payment charges on `payment_hash`, each with the slot and ticket of its part.
+    /// Lists the payment charges on `payment_hash`, each with the slot and offer id of its part.
     pub fn list_payment_parts(
         &self,
         payment_hash: [u8; 32],
-    ) -> impl Iterator<Item = ((Slot, Ticket), &Charge)> {
+    ) -> impl Iterator<Item = ((Slot, OfferId), &Charge)> {
         self.iter().filter_map(move |charge| match charge.subject {
             ChargeSubject::Payment {
                 slot,
-                ticket,
+                offer_id,
                 payment_hash: charged_hash,
-            } if charged_hash == payment_hash => Some(((slot, ticket), charge)),
+            } if charged_hash == payment_hash => Some(((slot, offer_id), charge)),
             _ => None,
         })
     }

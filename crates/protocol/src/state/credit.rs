@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bitcoin::hashes::{Hash, sha256};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attested, Charge, ChargeSubject, Cluster, Slot, Statement, Ticket};
+use crate::{Attested, Charge, ChargeSubject, Cluster, OfferId, Slot, Statement};
 
 /// The first half of a return's preimage names its payment, and the second half is random.
 const PREIMAGE_HALF_SIZE: usize = 16;
@@ -46,24 +46,24 @@ impl CreditReport {
     }
 }
 
-/// Returns a preimage whose incoming HTLC credits the payment with `ticket` on `slot`, and no other.
+/// Returns a preimage whose incoming HTLC credits the payment with `offer_id` on `slot`, and no other.
 ///
 /// A lagging voter cannot tell when a step was certified. With any preimage, a hostile node could replay
 /// the payments that we have received to that voter, as the returns of new charges.
 pub fn build_return_preimage(
     slot: Slot,
-    ticket: Ticket,
+    offer_id: OfferId,
     randomness: &[u8; PREIMAGE_HALF_SIZE],
 ) -> [u8; 32] {
-    let (slot, ticket) = (slot.to_be_bytes(), ticket.to_be_bytes());
-    let input = [&b"lnquorum/return/v1"[..], &slot, &ticket, randomness].concat();
+    let (slot, offer_id) = (slot.to_be_bytes(), offer_id.to_be_bytes());
+    let input = [&b"lnquorum/return/v1"[..], &slot, &offer_id, randomness].concat();
     let mut preimage = sha256::Hash::hash(&input).to_byte_array();
     preimage[PREIMAGE_HALF_SIZE..].copy_from_slice(randomness);
     preimage
 }
 
-/// Tells whether [`build_return_preimage`] has built `preimage` for `slot` and `ticket`.
-pub(crate) fn is_return_preimage(preimage: &[u8; 32], slot: Slot, ticket: Ticket) -> bool {
+/// Tells whether [`build_return_preimage`] has built `preimage` for `slot` and `offer_id`.
+pub(crate) fn is_return_preimage(preimage: &[u8; 32], slot: Slot, offer_id: OfferId) -> bool {
     (preimage.last_chunk())
-        .is_some_and(|randomness| build_return_preimage(slot, ticket, randomness) == *preimage)
+        .is_some_and(|randomness| build_return_preimage(slot, offer_id, randomness) == *preimage)
 }

@@ -5,11 +5,11 @@ use lnquorum_channel::{Htlc, Side};
 
 use crate::Slot;
 
-/// A number that the node assigns to an HTLC before it offers it. A channel accepts each ticket once.
-pub type Ticket = u64;
+/// A number that the node assigns to an HTLC before it offers it. A channel accepts each offer id once.
+pub type OfferId = u64;
 
-/// The payment hash of a [`Backing::Probe`]. Nobody knows a preimage of it.
-pub const PROBE_PAYMENT_HASH: [u8; 32] = *b"lnquorum probe without preimage.";
+/// The payment hash of a [`Backing::PaddingHtlc`]. Nobody knows a preimage of it.
+pub const PADDING_HTLC_PAYMENT_HASH: [u8; 32] = *b"lnquorum probe without preimage.";
 
 /// How far an update has come, in the terms of its sender and its receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -72,26 +72,26 @@ pub enum Outcome {
 /// What ties an HTLC to other channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HtlcRouting {
-    /// The peer offered the HTLC. While it has a route, it cannot be failed.
-    Incoming(Option<Route>),
+    /// The peer offered the HTLC. While it has a circuit, it cannot be failed.
+    Incoming(Option<PaymentCircuit>),
     /// We offered the HTLC.
     Offered {
-        /// The ticket that the HTLC used.
-        ticket: Ticket,
+        /// The offer id that the HTLC used.
+        offer_id: OfferId,
         /// What pays for it.
         backing: Backing,
     },
-    /// The peer offered the HTLC, which has no route and can never get one.
+    /// The peer offered the HTLC, which has no circuit and can never get one.
     Unroutable,
 }
 
 /// The one offered HTLC that an incoming HTLC, or a part of an approved payment, may pay for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Route {
+pub struct PaymentCircuit {
     /// The outgoing channel.
     pub slot: Slot,
-    /// The offered HTLC's ticket in that channel.
-    pub ticket: Ticket,
+    /// The offered HTLC's offer id in that channel.
+    pub offer_id: OfferId,
     /// Its amount.
     pub amount_msat: u64,
     /// Its expiry.
@@ -102,7 +102,7 @@ pub struct Route {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
-pub struct Source {
+pub struct IncomingHtlcId {
     /// The incoming channel.
     pub slot: Slot,
     /// The peer's id for the HTLC.
@@ -113,13 +113,13 @@ pub struct Source {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Backing {
     /// An irrevocably committed incoming HTLC that is routed to it.
-    Forward(Source),
+    Forward(IncomingHtlcId),
     /// A part of an approved payment that is routed to it.
     Payment,
     /// The daily spending limit.
     DailyLimit,
-    /// Nothing: a minimum-value HTLC on [`PROBE_PAYMENT_HASH`], which only advances the commitments.
-    Probe,
+    /// Nothing: a minimum-value HTLC on [`PADDING_HTLC_PAYMENT_HASH`], which only advances the commitments.
+    PaddingHtlc,
 }
 
 impl LiveHtlc {
@@ -142,9 +142,9 @@ impl LiveHtlc {
         self.htlc.offerer == Side::Local && self.stage == Stage::Proposed
     }
 
-    /// Tells whether this is an offered HTLC with [`Backing::Probe`].
-    pub fn is_probe(&self) -> bool {
-        matches!(self.get_backing(), Some((_, Backing::Probe)))
+    /// Tells whether this is an offered HTLC with [`Backing::PaddingHtlc`].
+    pub fn is_padding_htlc(&self) -> bool {
+        matches!(self.get_backing(), Some((_, Backing::PaddingHtlc)))
     }
 
     /// Tells whether the HTLC has a settlement, at any stage.
@@ -152,22 +152,22 @@ impl LiveHtlc {
         matches!(self.removal, Some((Outcome::Fulfilled(_), _)))
     }
 
-    /// Tells whether this is an incoming HTLC that has a route or can still get one.
+    /// Tells whether this is an incoming HTLC that has a circuit or can still get one.
     pub fn is_routable(&self) -> bool {
-        matches!(self.link, HtlcRouting::Incoming(route) if route.is_some() || self.removal.is_none())
+        matches!(self.link, HtlcRouting::Incoming(circuit) if circuit.is_some() || self.removal.is_none())
     }
 
     /// Tells whether the fee reserve may have to pay for the claim of this HTLC: it is incoming, and
-    /// neither failed nor barred from routes. Once false, that stays false.
+    /// neither failed nor barred from circuits. Once false, that stays false.
     pub fn may_need_reserve(&self) -> bool {
         matches!(self.link, HtlcRouting::Incoming(_))
             && (self.removal.is_none() || self.is_fulfilled())
     }
 
-    /// Returns the route of an incoming HTLC.
-    pub fn get_route(&self) -> Option<Route> {
+    /// Returns the circuit of an incoming HTLC.
+    pub fn get_circuit(&self) -> Option<PaymentCircuit> {
         match self.link {
-            HtlcRouting::Incoming(route) => route,
+            HtlcRouting::Incoming(circuit) => circuit,
             HtlcRouting::Offered { .. } | HtlcRouting::Unroutable => None,
         }
     }
@@ -176,7 +176,7 @@ impl LiveHtlc {
     /// backs, that of a received payment whose preimage is released, or 0.
     pub fn get_forward_msat(&self) -> u64 {
         match self.link {
-            HtlcRouting::Incoming(Some(route)) => route.amount_msat,
+            HtlcRouting::Incoming(Some(circuit)) => circuit.amount_msat,
             HtlcRouting::Incoming(None) if self.is_fulfilled() => self.htlc.amount_msat,
             HtlcRouting::Offered {
                 backing: Backing::Forward(_),
@@ -186,11 +186,11 @@ impl LiveHtlc {
         }
     }
 
-    /// Returns the ticket and the backing of an offered HTLC.
-    pub fn get_backing(&self) -> Option<(Ticket, Backing)> {
+    /// Returns the offer id and the backing of an offered HTLC.
+    pub fn get_backing(&self) -> Option<(OfferId, Backing)> {
         match self.link {
             HtlcRouting::Incoming(_) | HtlcRouting::Unroutable => None,
-            HtlcRouting::Offered { ticket, backing } => Some((ticket, backing)),
+            HtlcRouting::Offered { offer_id, backing } => Some((offer_id, backing)),
         }
     }
 }

@@ -9,9 +9,9 @@ mod data_log;
 mod encoding;
 mod evicted_payments;
 mod htlc;
+mod inbound_payment_table;
 mod merkle_set;
 mod payment_record;
-mod receipt_table;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -27,9 +27,9 @@ pub use credit::*;
 pub use data_log::{DataLog, DataLogUpdate, MAX_DATA_LOG_BYTES};
 pub use evicted_payments::{EvictedPayments, PaymentFilter};
 pub use htlc::*;
+pub use inbound_payment_table::*;
 pub use merkle_set::*;
 pub use payment_record::*;
-pub use receipt_table::*;
 
 use crate::{Certificate, Cluster, CommitmentPoint, InvalidRequest, Payment, Refusal, legacy};
 
@@ -83,7 +83,7 @@ pub struct PaymentTable {
     /// The parts that are paid or may be, with or without an approval.
     pub records: PaymentRecords,
     /// The received payments that are to be settled.
-    pub receipts: ReceiptTable,
+    pub inbound_payments: InboundPaymentTable,
     /// The node's encrypted records, from the slot's first `UpdateDataLog` on.
     pub data_log: Option<Arc<DataLog>>,
 }
@@ -91,8 +91,8 @@ pub struct PaymentTable {
 /// Precedes the data log, if there is one. The rest of the encoding follows it.
 const DATA_LOG_TAG: u32 = u32::from_le_bytes(*b"dlog");
 
-/// Precedes the receipts, if there are any. The rest of the encoding follows them.
-const RECEIPTS_TAG: u32 = u32::from_le_bytes(*b"rcpt");
+/// Precedes the inbound payment records, if there are any. The rest of the encoding follows them.
+const INBOUND_PAYMENTS_TAG: u32 = u32::from_le_bytes(*b"rcpt");
 
 /// Precedes the payment records, if there are any. The rest of the encoding follows them.
 const PAYMENT_RECORDS_TAG: u32 = u32::from_le_bytes(*b"paid");
@@ -110,8 +110,8 @@ impl BorshSerialize for PaymentTable {
         if let Some(data_log) = &self.data_log {
             (DATA_LOG_TAG, data_log).serialize(writer)?;
         }
-        if !self.receipts.is_empty() {
-            (RECEIPTS_TAG, &self.receipts).serialize(writer)?;
+        if !self.inbound_payments.is_empty() {
+            (INBOUND_PAYMENTS_TAG, &self.inbound_payments).serialize(writer)?;
         }
         if !self.records.is_empty() {
             (PAYMENT_RECORDS_TAG, &self.records).serialize(writer)?;
@@ -138,9 +138,9 @@ impl BorshDeserialize for PaymentTable {
             data_log = Some(Arc::new(DataLog::deserialize_reader(reader)?));
             length = u32::deserialize_reader(reader)?;
         }
-        let mut receipts = ReceiptTable::default();
-        if length == RECEIPTS_TAG {
-            (receipts, length) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut inbound_payments = InboundPaymentTable::default();
+        if length == INBOUND_PAYMENTS_TAG {
+            (inbound_payments, length) = BorshDeserialize::deserialize_reader(reader)?;
         }
         let mut records = PaymentRecords::default();
         if length == PAYMENT_RECORDS_TAG {
@@ -175,7 +175,7 @@ impl BorshDeserialize for PaymentTable {
             entries: entries.collect::<io::Result<_>>()?,
             allowances: table.map(Arc::new),
             records,
-            receipts,
+            inbound_payments,
             data_log,
         })
     }
@@ -189,7 +189,7 @@ pub struct PaymentEntry {
     /// When the approval expires.
     pub expires_at_s: u64,
     /// The live and fulfilled parts.
-    pub parts: Vec<Route>,
+    pub parts: Vec<PaymentCircuit>,
 }
 
 impl PaymentEntry {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, hash_tagged};
 
-use crate::{EvictedPayments, MerkleSet, Route, SetEntry, Slot, Ticket};
+use crate::{EvictedPayments, MerkleSet, OfferId, PaymentCircuit, SetEntry, Slot};
 
 /// The most records. A further one replaces the oldest, whose hash enters [`EvictedPayments`].
 pub const MAX_PAYMENT_RECORD_COUNT: usize = 8_192;
@@ -19,7 +19,7 @@ pub struct PaymentRecord {
     /// The payment.
     pub payment_hash: [u8; 32],
     /// The part.
-    pub route: Route,
+    pub circuit: PaymentCircuit,
     /// Whether an approval backs it.
     pub is_approved: bool,
     /// `None` unless the part is known to be fulfilled.
@@ -49,7 +49,7 @@ impl SetEntry for SequencedRecord {
     }
 
     fn get_amount_msat(&self) -> u64 {
-        self.record.route.amount_msat
+        self.record.circuit.amount_msat
     }
 
     fn get_expiry(&self) -> u64 {
@@ -102,11 +102,11 @@ impl PaymentRecords {
             .map(|entry| entry.record)
     }
 
-    /// Tells whether the part of `payment_hash` with `ticket` of `slot` is recorded as failed.
-    pub fn is_part_failed(&self, payment_hash: [u8; 32], slot: Slot, ticket: Ticket) -> bool {
+    /// Tells whether the part of `payment_hash` with `offer_id` of `slot` is recorded as failed.
+    pub fn is_part_failed(&self, payment_hash: [u8; 32], slot: Slot, offer_id: OfferId) -> bool {
         self.list_entries(payment_hash).any(|entry| {
             entry.is_failed
-                && (entry.record.route.slot, entry.record.route.ticket) == (slot, ticket)
+                && (entry.record.circuit.slot, entry.record.circuit.offer_id) == (slot, offer_id)
         })
     }
 
@@ -116,14 +116,18 @@ impl PaymentRecords {
             .filter(move |entry| entry.record.payment_hash == payment_hash)
     }
 
-    /// Returns the record of the part of `payment_hash` on `route`.
-    pub fn find_record(&self, payment_hash: [u8; 32], route: Route) -> Option<PaymentRecord> {
-        (self.list_records(payment_hash)).find(|record| record.route == route)
+    /// Returns the record of the part of `payment_hash` on `circuit`.
+    pub fn find_record(
+        &self,
+        payment_hash: [u8; 32],
+        circuit: PaymentCircuit,
+    ) -> Option<PaymentRecord> {
+        (self.list_records(payment_hash)).find(|record| record.circuit == circuit)
     }
 
     /// Adds `record` in step `sequence`, or replaces the record of the same part.
     pub(crate) fn insert_record(&mut self, sequence: u64, record: PaymentRecord) {
-        self.remove_record(record.payment_hash, record.route);
+        self.remove_record(record.payment_hash, record.circuit);
         (self.0.get_or_insert_default()).insert(SequencedRecord {
             sequence,
             record,
@@ -131,12 +135,17 @@ impl PaymentRecords {
         });
     }
 
-    /// Replaces the record of the part on `route`, if it has one, with its failure in step `sequence`.
-    pub(crate) fn insert_failure(&mut self, sequence: u64, payment_hash: [u8; 32], route: Route) {
-        self.remove_record(payment_hash, route);
+    /// Replaces the record of the part on `circuit`, if it has one, with its failure in step `sequence`.
+    pub(crate) fn insert_failure(
+        &mut self,
+        sequence: u64,
+        payment_hash: [u8; 32],
+        circuit: PaymentCircuit,
+    ) {
+        self.remove_record(payment_hash, circuit);
         let record = PaymentRecord {
             payment_hash,
-            route,
+            circuit,
             is_approved: false,
             preimage: None,
         };
@@ -148,11 +157,12 @@ impl PaymentRecords {
         self.remove_oldest_entries(true, MAX_FAILED_PART_COUNT);
     }
 
-    pub(crate) fn remove_record(&mut self, payment_hash: [u8; 32], route: Route) {
+    pub(crate) fn remove_record(&mut self, payment_hash: [u8; 32], circuit: PaymentCircuit) {
         let Some(set) = &mut self.0 else { return };
         let mut entries = set.get_leaf(compute_key(&payment_hash)).iter().copied();
-        let found = entries
-            .find(|entry| (entry.record.payment_hash, entry.record.route) == (payment_hash, route));
+        let found = entries.find(|entry| {
+            (entry.record.payment_hash, entry.record.circuit) == (payment_hash, circuit)
+        });
         if let Some(entry) = found {
             set.remove(&entry);
             self.0.take_if(|set| set.count_entries() == 0);
@@ -198,12 +208,12 @@ mod tests {
 
     const LAST_SEQUENCE: u64 = MAX_PAYMENT_RECORD_COUNT as u64;
 
-    fn build_record(ticket: u64) -> PaymentRecord {
+    fn build_record(offer_id: u64) -> PaymentRecord {
         PaymentRecord {
-            payment_hash: hash_tagged("test", &ticket),
-            route: Route {
+            payment_hash: hash_tagged("test", &offer_id),
+            circuit: PaymentCircuit {
                 slot: 1,
-                ticket,
+                offer_id,
                 amount_msat: 1,
                 cltv_expiry: 1,
             },
@@ -221,9 +231,9 @@ mod tests {
         records
     }
 
-    fn has_record(records: &PaymentRecords, ticket: u64) -> bool {
-        let record = build_record(ticket);
-        records.find_record(record.payment_hash, record.route) == Some(record)
+    fn has_record(records: &PaymentRecords, offer_id: u64) -> bool {
+        let record = build_record(offer_id);
+        records.find_record(record.payment_hash, record.circuit) == Some(record)
     }
 
     #[test]
@@ -232,7 +242,7 @@ mod tests {
             records: build_full_records(),
             ..PaymentTable::default()
         };
-        assert!((1..=LAST_SEQUENCE).all(|ticket| has_record(&table.records, ticket)));
+        assert!((1..=LAST_SEQUENCE).all(|offer_id| has_record(&table.records, offer_id)));
         let bytes = borsh::to_vec(&table).unwrap();
         assert!(bytes.len() - table.count_entry_bytes() < 100);
         assert!(bytes.len() < 900 << 10, "{}", bytes.len());
@@ -242,21 +252,22 @@ mod tests {
     #[test]
     fn failures_replace_only_older_failures_and_fit_beside_full_records() {
         let mut records = build_full_records();
-        let tickets = LAST_SEQUENCE + 1..=LAST_SEQUENCE + 1 + MAX_FAILED_PART_COUNT as u64;
-        for record in tickets.clone().map(build_record) {
-            records.insert_failure(record.route.ticket, record.payment_hash, record.route);
+        let offer_ids = LAST_SEQUENCE + 1..=LAST_SEQUENCE + 1 + MAX_FAILED_PART_COUNT as u64;
+        for record in offer_ids.clone().map(build_record) {
+            records.insert_failure(record.circuit.offer_id, record.payment_hash, record.circuit);
         }
         records.remove_excess_records();
         let is_failed =
-            |ticket| records.is_part_failed(build_record(ticket).payment_hash, 1, ticket);
+            |offer_id| records.is_part_failed(build_record(offer_id).payment_hash, 1, offer_id);
         assert!(
-            (1..=LAST_SEQUENCE).all(|ticket| has_record(&records, ticket) && !is_failed(ticket))
+            (1..=LAST_SEQUENCE)
+                .all(|offer_id| has_record(&records, offer_id) && !is_failed(offer_id))
         );
-        assert!(!is_failed(*tickets.start()));
+        assert!(!is_failed(*offer_ids.start()));
         assert!(
-            tickets
+            offer_ids
                 .skip(1)
-                .all(|ticket| is_failed(ticket) && !has_record(&records, ticket))
+                .all(|offer_id| is_failed(offer_id) && !has_record(&records, offer_id))
         );
         let byte_count = borsh::to_vec(&records).unwrap().len();
         assert!(byte_count < 900 << 10, "{byte_count}");
@@ -267,7 +278,7 @@ mod tests {
         let mut records = build_full_records();
         // An empty set of records must not drop the evicted ones from the encoding.
         for record in (1..=LAST_SEQUENCE).map(build_record) {
-            records.remove_record(record.payment_hash, record.route);
+            records.remove_record(record.payment_hash, record.circuit);
         }
         let table = PaymentTable {
             records,

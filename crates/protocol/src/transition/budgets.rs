@@ -83,13 +83,13 @@ impl Draft<'_> {
         if matches!(target, BudgetTarget::Incoming { .. }) {
             return Ok(BudgetPurpose::Incoming(live.htlc));
         }
-        let route = live.get_route().ok_or_else(|| {
+        let circuit = live.get_circuit().ok_or_else(|| {
             rule.build_violation(
                 "a routed HTLC",
                 format_args!("HTLC {htlc_id} without a route"),
             )
         })?;
-        Ok(BudgetPurpose::Outgoing(live.htlc, route))
+        Ok(BudgetPurpose::Outgoing(live.htlc, circuit))
     }
 
     /// Attached checks leave the resulting state unchanged, so the id does not cover them.

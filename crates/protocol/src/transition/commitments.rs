@@ -56,8 +56,8 @@ impl Draft<'_> {
         }
         channel.revoked_after_signing = false;
         advance_updates(channel, Side::Remote, Stage::Acknowledged, Stage::Returned);
-        self.apply_updates(Side::Local, updates, |(ticket, backing)| {
-            HtlcRouting::Offered { ticket, backing }
+        self.apply_updates(Side::Local, updates, |(offer_id, backing)| {
+            HtlcRouting::Offered { offer_id, backing }
         })?;
         let channel = get_channel(&mut self.state)?;
         for live in &mut channel.htlcs {
@@ -129,9 +129,9 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// `HoldLocal(n+1)`: the revocation of n-1 is certified, so only one version is ever held, and
+    /// `StoreLocalCommitment(n+1)`: the revocation of n-1 is certified, so only one version is ever held, and
     /// never while the commitment that shares its base nonce can be signed.
-    pub(super) fn hold_local(
+    pub(super) fn store_local_commitment(
         &mut self,
         number: u64,
         updates: &[RemoteUpdate],
@@ -367,12 +367,12 @@ fn apply_revocation(channel: &mut Channel, revoker: Side, effects: &mut Effects)
     }
 }
 
-/// Records that no live commitment has `live`, which releases the route of an unpaid HTLC.
+/// Records that no live commitment has `live`, which releases the circuit of an unpaid HTLC.
 fn finish_htlc(channel: &mut Channel, live: LiveHtlc, effects: &mut Effects) {
-    if let Some((ticket, Backing::Forward(_) | Backing::Payment)) = live.get_backing()
+    if let Some((offer_id, Backing::Forward(_) | Backing::Payment)) = live.get_backing()
         && !live.is_fulfilled()
     {
-        channel.tickets.released.push(ticket);
+        channel.offer_ids.released.push(offer_id);
     }
     effects.finished_htlcs.push(live);
 }

@@ -119,9 +119,9 @@ pub(super) fn record_fee_exposure(
         *peak_sat = exposure_sat.max(*peak_sat);
     }
     // An HTLC that was routed before it entered this commitment was checked against a lower peak.
-    let has_early_route = (channel.htlcs.iter())
-        .any(|live| live.get_route().is_some() && live.stage < Stage::Returned);
-    if has_early_route {
+    let has_early_circuit = (channel.htlcs.iter())
+        .any(|live| live.get_circuit().is_some() && live.stage < Stage::Returned);
+    if has_early_circuit {
         check_fee_exposure(channel, limits)?;
     }
     Ok(())
@@ -143,7 +143,7 @@ pub(crate) fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(
 
 impl Channel {
     /// Bounds what a close can leave to the miners if we accept the incoming `htlc` as a payment, which
-    /// has no route and so no vote.
+    /// has no circuit and so no vote.
     pub fn check_incoming_exposure(
         &self,
         slot: Slot,

@@ -8,12 +8,12 @@
 
 mod allowances;
 mod budgets;
+mod circuits;
 mod commitments;
 mod cryptography;
 mod fees;
 mod links;
 mod opening;
-mod routes;
 mod updates;
 mod write_offs;
 
@@ -26,15 +26,15 @@ use self::cryptography::CryptographicCheck;
 use self::links::LinkCheck;
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
-    Act, Approval, Channel, Cluster, Limits, LiveHtlc, OfferStatement, Operation, Phase, Refusal,
-    Rule, Settings, Slot, SlotState, StepHeader, Violation, hash_operations,
+    AdminOperation, Approval, Channel, Cluster, Limits, LiveHtlc, OfferStatement, Operation, Phase,
+    Refusal, Rule, Settings, Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
 pub(crate) use self::fees::check_fee_exposure;
-pub(crate) use self::links::check_route_release;
+pub(crate) use self::links::check_circuit_release;
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningParameters, get_party_keys};
-pub use self::updates::MAX_PROBE_COUNT;
+pub use self::updates::MAX_PADDING_HTLC_COUNT;
 pub(crate) use self::updates::check_dust_exposure;
 pub use crate::legacy::rule_set::RuleSet;
 
@@ -194,7 +194,7 @@ impl Transition {
 
 impl Draft<'_> {
     /// Format 4 accepted the approvals of an earlier roster in a new step.
-    fn verify_approval<'a>(&self, approval: &'a Approval) -> Result<&'a Act, Refusal> {
+    fn verify_approval<'a>(&self, approval: &'a Approval) -> Result<&'a AdminOperation, Refusal> {
         match self.rules {
             RuleSet::Current | RuleSet::Format5 => approval.verify(self.cluster),
             RuleSet::Format4 | RuleSet::Format2 => approval.verify_with_any_roster(self.cluster),
@@ -221,11 +221,11 @@ impl Draft<'_> {
                 next_point,
                 proof: _,
             } => self.store_remote_secret(*number, secret, *next_point)?,
-            Operation::HoldLocal {
+            Operation::StoreLocalCommitment {
                 number,
                 updates,
                 signatures,
-            } => self.hold_local(*number, updates, signatures)?,
+            } => self.store_local_commitment(*number, updates, signatures)?,
             Operation::RevokeLocal { number, next_point } => {
                 self.revoke_local(*number, next_point)?
             }
@@ -233,40 +233,40 @@ impl Draft<'_> {
                 get_channel(&mut self.state)?.extension.has_sent_shutdown = true
             }
             Operation::Shutdown => self.shut_down()?,
-            Operation::RouteHtlc { htlc_id, route } => self.route_htlc(*htlc_id, *route)?,
+            Operation::RouteHtlc { htlc_id, circuit } => self.route_htlc(*htlc_id, *circuit)?,
             Operation::UnrouteHtlc { htlc_id, evidence } => {
                 self.unroute_htlc(*htlc_id, *evidence)?
             }
-            Operation::BarRoutes { htlc_id } => self.bar_routes(*htlc_id)?,
-            Operation::CancelTicket(ticket) => self.cancel_ticket(*ticket)?,
-            Operation::RaiseTicketFloor(floor) => self.raise_ticket_floor(*floor)?,
-            Operation::ForgetRelease(ticket) => get_channel(&mut self.state)?
-                .tickets
+            Operation::BarCircuits { htlc_id } => self.bar_circuits(*htlc_id)?,
+            Operation::CancelOfferId(offer_id) => self.cancel_offer_id(*offer_id)?,
+            Operation::RaiseOfferIdFloor(floor) => self.raise_offer_id_floor(*floor)?,
+            Operation::ForgetRelease(offer_id) => get_channel(&mut self.state)?
+                .offer_ids
                 .released
-                .retain(|released| released != ticket),
-            Operation::ForgetPreimage { ticket, evidence } => {
-                self.forget_preimage(*ticket, *evidence)?
+                .retain(|released| released != offer_id),
+            Operation::ForgetPreimage { offer_id, evidence } => {
+                self.forget_preimage(*offer_id, *evidence)?
             }
             Operation::AddPayment(approval) => self.add_payment(approval)?,
             Operation::ReplacePayment(approval) => self.replace_payment(approval)?,
             Operation::RoutePayment {
                 payment_hash,
-                route,
-            } => self.route_payment(payment_hash, *route)?,
+                circuit,
+            } => self.route_payment(payment_hash, *circuit)?,
             Operation::UnroutePayment {
                 payment_hash,
-                route,
-            } => self.unroute_payment(payment_hash, *route)?,
+                circuit,
+            } => self.unroute_payment(payment_hash, *circuit)?,
             Operation::AddPaymentRecords(records) => self.add_payment_records(records)?,
             Operation::ReleasePaymentRecord {
                 payment_hash,
-                route,
+                circuit,
                 is_failed,
-            } => self.release_payment_record(*payment_hash, *route, *is_failed)?,
+            } => self.release_payment_record(*payment_hash, *circuit, *is_failed)?,
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
-            Operation::UpdateReceipts(update) => {
+            Operation::UpdateInboundPayments(update) => {
                 Rule::KeySlot.require_equal(
                     "slot of receipts",
                     self.state.slot,
@@ -274,7 +274,7 @@ impl Draft<'_> {
                 )?;
                 self.state
                     .payments
-                    .receipts
+                    .inbound_payments
                     .apply_update(update, self.node_key)?
             }
             Operation::UpdateDataLog(update) => {
@@ -315,7 +315,7 @@ fn release_spare_capacity(state: &mut SlotState) {
     if let Some(channel) = &mut state.channel {
         channel.htlcs.shrink_to_fit();
         channel.remote_points.shrink_to_fit();
-        channel.tickets.fulfilled.shrink_to_fit();
+        channel.offer_ids.fulfilled.shrink_to_fit();
     }
 }
 

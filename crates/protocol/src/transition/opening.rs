@@ -12,8 +12,9 @@ use super::fees::check_feerate;
 use super::{CryptographicCheck, Draft, Effects, LinkCheck, RuleSet, get_channel, require_phase};
 use crate::spend::MAX_SPEND_INPUT_COUNT;
 use crate::{
-    Act, Channel, ChannelExtension, ChannelSetup, Cluster, FundingTerms, Limits, Opening,
-    PAYMENT_SLOT, Phase, Refusal, RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
+    AdminOperation, Channel, ChannelExtension, ChannelSetup, Cluster, FundingTerms, Limits,
+    Opening, PAYMENT_SLOT, Phase, Refusal, RemoteSecret, Reservation, Rule, Slot, SlotState,
+    Violation,
 };
 
 /// The lowest dust limit that BOLT 2 allows.
@@ -160,7 +161,7 @@ impl Draft<'_> {
             remote_points: vec![opening.remote_point],
             replaced_numbers: None,
             replaced_htlcs: Vec::new(),
-            tickets: Default::default(),
+            offer_ids: Default::default(),
             revoked_after_signing: false,
             funding_terms: None,
             extension: ChannelExtension {
@@ -182,7 +183,9 @@ impl Draft<'_> {
             .map(|approval| self.verify_approval(approval))
             .transpose()?
         {
-            Some(&Act::Push { slot, amount_msat }) if slot == self.state.slot => amount_msat,
+            Some(&AdminOperation::Push { slot, amount_msat }) if slot == self.state.slot => {
+                amount_msat
+            }
             _ => 0,
         };
         Rule::OpenPush.require_at_most("push_msat", opening.push_msat, approved_msat)?;

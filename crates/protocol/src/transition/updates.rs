@@ -6,39 +6,39 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash, is_htlc_trimmed};
 use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_funder_balance};
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
-    Backing, Channel, Fulfillment, Generation, HtlcRouting, Limits, LiveHtlc, Outcome,
-    PROBE_PAYMENT_HASH, Route, Rule, Slot, Stage, Ticket, Update, Violation, needs_budget,
+    Backing, Channel, Fulfillment, Generation, HtlcRouting, Limits, LiveHtlc, OfferId, Outcome,
+    PADDING_HTLC_PAYMENT_HASH, PaymentCircuit, Rule, Slot, Stage, Update, Violation, needs_budget,
 };
 
-/// The most used, released and fulfilled tickets that a state lists when another one is taken.
-const MAX_LISTED_TICKET_COUNT: usize = 4096;
+/// The most used, released and fulfilled offer ids that a state lists when another one is taken.
+const MAX_LISTED_OFFER_ID_COUNT: usize = 4096;
 
 /// The most fee updates that are in flight.
 const MAX_FEE_UPDATE_COUNT: usize = 64;
 
-/// The most probes that one commitment has.
-pub const MAX_PROBE_COUNT: usize = 2;
+/// The most padding HTLCs that one commitment has.
+pub const MAX_PADDING_HTLC_COUNT: usize = 2;
 
 impl Limits {
-    /// Returns how many probes `channel` can have at once. Trimmed ones must fit `max_dust_exposure_sat`.
-    pub fn compute_max_probe_count(&self, channel: &Channel) -> usize {
-        (1..=MAX_PROBE_COUNT)
+    /// Returns how many padding HTLCs `channel` can have at once. Trimmed ones must fit `max_dust_exposure_sat`.
+    pub fn compute_max_padding_htlc_count(&self, channel: &Channel) -> usize {
+        (1..=MAX_PADDING_HTLC_COUNT)
             .take_while(|&count| {
-                compute_probe_exposure_sat(channel, count) <= self.max_dust_exposure_sat
+                compute_padding_htlc_exposure_sat(channel, count) <= self.max_dust_exposure_sat
             })
             .count()
     }
 }
 
-/// Returns what a close of `channel` loses to `probe_count` probes.
-fn compute_probe_exposure_sat(channel: &Channel, probe_count: usize) -> u64 {
+/// Returns what a close of `channel` loses to `padding_htlc_count` padding HTLCs.
+fn compute_padding_htlc_exposure_sat(channel: &Channel, padding_htlc_count: usize) -> u64 {
     let parameters = channel.parameters();
     let (local, remote) = (parameters.local_config, parameters.remote_config);
     match is_htlc_trimmed(
         remote.htlc_minimum_msat,
         local.dust_limit_sat.max(remote.dust_limit_sat),
     ) {
-        true => probe_count as u64 * remote.htlc_minimum_msat / 1000,
+        true => padding_htlc_count as u64 * remote.htlc_minimum_msat / 1000,
         false => 0,
     }
 }
@@ -112,7 +112,7 @@ impl Draft<'_> {
         {
             check_htlc_limits(channel, sender)?;
             let mut offers = (channel.htlcs[previous_htlc_count..].iter())
-                .filter(|live| live.is_newly_offered() && !live.is_probe());
+                .filter(|live| live.is_newly_offered() && !live.is_padding_htlc());
             if self.rules.has_format_5_checks() && offers.any(|live| channel.is_dust(live)) {
                 check_dust_exposure(self.parent.slot, channel, self.limits, |_| false)?;
             }
@@ -147,36 +147,39 @@ impl Draft<'_> {
             htlc.cltv_expiry,
             LOCK_TIME_THRESHOLD - 1,
         )?;
-        if let HtlcRouting::Offered { ticket, backing } = link {
-            take_ticket(channel, ticket)?;
-            let route = Route {
+        if let HtlcRouting::Offered { offer_id, backing } = link {
+            take_offer_id(channel, offer_id)?;
+            let circuit = PaymentCircuit {
                 slot,
-                ticket,
+                offer_id,
                 amount_msat: htlc.amount_msat,
                 cltv_expiry: htlc.cltv_expiry,
             };
             let payment_hash = htlc.payment_hash;
             match backing {
-                Backing::Forward(source) => {
+                Backing::Forward(incoming_htlc_id) => {
                     let checks = &mut self.effects.link_checks;
                     checks.push(LinkCheck::Forward {
-                        source,
+                        incoming_htlc_id,
                         payment_hash,
-                        route,
+                        circuit,
                     });
-                    if needs_budget(route.amount_msat) {
-                        checks.push(LinkCheck::Budgets { source, route });
+                    if needs_budget(circuit.amount_msat) {
+                        checks.push(LinkCheck::Budgets {
+                            incoming_htlc_id,
+                            circuit,
+                        });
                     }
                 }
                 Backing::Payment => self.effects.link_checks.push(LinkCheck::Payment {
                     payment_hash,
-                    route,
+                    circuit,
                 }),
                 // The daily limit is a sign check.
                 Backing::DailyLimit => {}
-                Backing::Probe => {
+                Backing::PaddingHtlc => {
                     Rule::ForwardBacking.require(
-                        payment_hash == PROBE_PAYMENT_HASH,
+                        payment_hash == PADDING_HTLC_PAYMENT_HASH,
                         "the probe hash",
                         "another payment hash",
                     )?;
@@ -185,26 +188,31 @@ impl Draft<'_> {
                         htlc.amount_msat,
                         minimum_msat,
                     )?;
-                    let probe_count = channel
+                    let padding_htlc_count = channel
                         .htlcs
                         .iter()
-                        .filter(|live| matches!(live.get_backing(), Some((_, Backing::Probe))))
+                        .filter(|live| {
+                            matches!(live.get_backing(), Some((_, Backing::PaddingHtlc)))
+                        })
                         .count();
                     Rule::ForwardBacking.require_at_most(
                         "other live probes",
-                        probe_count,
-                        MAX_PROBE_COUNT - 1,
+                        padding_htlc_count,
+                        MAX_PADDING_HTLC_COUNT - 1,
                     )?;
-                    let exposure_sat = compute_probe_exposure_sat(channel, probe_count + 1);
+                    let exposure_sat =
+                        compute_padding_htlc_exposure_sat(channel, padding_htlc_count + 1);
                     if exposure_sat > 0 {
-                        (self.effects.link_checks).push(LinkCheck::ProbeExposure(exposure_sat));
+                        (self.effects.link_checks)
+                            .push(LinkCheck::PaddingHtlcExposure(exposure_sat));
                     }
                     let has_output = [Side::Local, Side::Remote].into_iter().any(|owner| {
                         let dust_limit_sat = channel.parameters().get_config(owner).dust_limit_sat;
                         !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
                     });
                     if has_output && self.rules.has_format_5_checks() {
-                        (self.effects.link_checks).push(LinkCheck::ProbeExpiry(htlc.cltv_expiry));
+                        (self.effects.link_checks)
+                            .push(LinkCheck::PaddingHtlcExpiry(htlc.cltv_expiry));
                     }
                 }
             }
@@ -240,15 +248,15 @@ impl Draft<'_> {
         live.removal = Some((outcome, Stage::Proposed));
         match outcome {
             Outcome::Failed => Rule::FailBack.require(
-                live.get_route().is_none(),
+                live.get_circuit().is_none(),
                 "no live or fulfilled forward",
                 format_args!("a route of HTLC {htlc_id} that is not released"),
             ),
             Outcome::Fulfilled(preimage) => {
-                if let Some((ticket, Backing::Forward(source))) = live.get_backing() {
-                    channel.tickets.fulfilled.push(Fulfillment {
-                        ticket,
-                        source,
+                if let Some((offer_id, Backing::Forward(incoming_htlc_id))) = live.get_backing() {
+                    channel.offer_ids.fulfilled.push(Fulfillment {
+                        offer_id,
+                        incoming_htlc_id,
                         preimage,
                     });
                 }
@@ -262,24 +270,24 @@ impl Draft<'_> {
     }
 }
 
-/// Marks `ticket` as used. Because that succeeds once, a route backs one offered HTLC.
-pub(super) fn take_ticket(channel: &mut Channel, ticket: Ticket) -> Result<(), Violation> {
-    let tickets = &mut channel.tickets;
+/// Marks `offer_id` as used. Because that succeeds once, a circuit backs one offered HTLC.
+pub(super) fn take_offer_id(channel: &mut Channel, offer_id: OfferId) -> Result<(), Violation> {
+    let offer_ids = &mut channel.offer_ids;
     Rule::ForwardOnce.require(
-        tickets.is_unused(ticket),
+        offer_ids.is_unused(offer_id),
         "an unused ticket",
-        format_args!("used ticket {ticket}"),
+        format_args!("used ticket {offer_id}"),
     )?;
-    tickets.used.push(ticket);
-    let listed_count = tickets.used.len() + tickets.released.len() + tickets.fulfilled.len();
-    Rule::HtlcLimits.require_at_most("listed tickets", listed_count, MAX_LISTED_TICKET_COUNT)
+    offer_ids.used.push(offer_id);
+    let listed_count = offer_ids.used.len() + offer_ids.released.len() + offer_ids.fulfilled.len();
+    Rule::HtlcLimits.require_at_most("listed tickets", listed_count, MAX_LISTED_OFFER_ID_COUNT)
 }
 
 /// Bounds what one close loses to HTLCs that have no output on one of the two commitments: those that
 /// we offered, and the incoming ones that are routed, fulfilled or selected by `is_selected`. A replaced
 /// version can still confirm, so its HTLCs count too. A forward from `slot` to itself counts once.
 ///
-/// The total always includes [`MAX_PROBE_COUNT`] probes, so that no other HTLC takes their part of it.
+/// The total always includes [`MAX_PADDING_HTLC_COUNT`] padding HTLCs, so that no other HTLC takes their part of it.
 pub(crate) fn check_dust_exposure(
     slot: Slot,
     channel: &Channel,
@@ -290,17 +298,17 @@ pub(crate) fn check_dust_exposure(
         (channel.htlcs.iter().chain(&channel.replaced_htlcs)).filter(|live| channel.is_dust(live));
     let incoming = trimmed.clone().filter(|live| {
         live.htlc.offerer == Side::Remote
-            && (live.get_route().is_some() || live.is_fulfilled() || is_selected(live))
+            && (live.get_circuit().is_some() || live.is_fulfilled() || is_selected(live))
     });
     let offered = trimmed.filter(|live| match live.get_backing() {
-        Some((ticket, Backing::Forward(source))) if source.slot == slot => {
-            let mut routes = incoming
+        Some((offer_id, Backing::Forward(incoming_htlc_id))) if incoming_htlc_id.slot == slot => {
+            let mut circuits = incoming
                 .clone()
-                .filter(|live| live.htlc.id == source.htlc_id)
-                .filter_map(LiveHtlc::get_route);
-            !routes.any(|route| route.slot == slot && route.ticket == ticket)
+                .filter(|live| live.htlc.id == incoming_htlc_id.htlc_id)
+                .filter_map(LiveHtlc::get_circuit);
+            !circuits.any(|circuit| circuit.slot == slot && circuit.offer_id == offer_id)
         }
-        Some((_, backing)) => backing != Backing::Probe,
+        Some((_, backing)) => backing != Backing::PaddingHtlc,
         None => false,
     });
     let exposure_msat: u64 = (offered.chain(incoming.clone()))
@@ -308,7 +316,8 @@ pub(crate) fn check_dust_exposure(
         .sum();
     Rule::DustExposure.require_at_most(
         "dust exposure in sat",
-        exposure_msat.div_ceil(1000) + compute_probe_exposure_sat(channel, MAX_PROBE_COUNT),
+        exposure_msat.div_ceil(1000)
+            + compute_padding_htlc_exposure_sat(channel, MAX_PADDING_HTLC_COUNT),
         limits.max_dust_exposure_sat,
     )
 }

@@ -1,17 +1,17 @@
 //! Small forwards that are failed back while the peer can still claim them.
 //!
-//! No timeout of such a forward is worth its fee, so the ledger never releases its route. A hostile
+//! No timeout of such a forward is worth its fee, so the ledger never releases its circuit. A hostile
 //! node can steal what it writes off, so a daily limit bounds the total.
 
 use crate::{
-    Charge, ChargeSubject, Limits, Missing, Refusal, Route, Rule, Source, ValidationContext,
-    Violation,
+    Charge, ChargeSubject, IncomingHtlcId, Limits, Missing, PaymentCircuit, Refusal, Rule,
+    ValidationContext, Violation,
 };
 
 impl Limits {
-    /// Requires that the forward of `route` is small enough to be written off.
-    pub fn check_small_forward(&self, route: &Route) -> Result<(), Violation> {
-        let (amount_sat, limit_sat) = (route.amount_msat / 1000, self.small_forward_sat);
+    /// Requires that the forward of `circuit` is small enough to be written off.
+    pub fn check_small_forward(&self, circuit: &PaymentCircuit) -> Result<(), Violation> {
+        let (amount_sat, limit_sat) = (circuit.amount_msat / 1000, self.small_forward_sat);
         Rule::FailBack.require(
             amount_sat < limit_sat,
             format_args!("a written-off forward below {limit_sat} sat"),
@@ -23,17 +23,17 @@ impl Limits {
 /// A charge loses its validity with time. Charging it again restores that, so the answer is "not yet".
 pub(super) fn check_write_off(
     validation_context: &ValidationContext,
-    source: Source,
-    route: Route,
+    incoming_htlc_id: IncomingHtlcId,
+    circuit: PaymentCircuit,
 ) -> Result<(), Refusal> {
     let limits = &validation_context.settings.limits;
-    limits.check_small_forward(&route)?;
+    limits.check_small_forward(&circuit)?;
     (validation_context.ledger.get_height())
-        .filter(|&height| height >= route.cltv_expiry)
+        .filter(|&height| height >= circuit.cltv_expiry)
         .ok_or(Missing::Ledger)?;
     let charge = Charge {
-        subject: ChargeSubject::WriteOff(source),
-        amount_msat: route.amount_msat,
+        subject: ChargeSubject::WriteOff(incoming_htlc_id),
+        amount_msat: circuit.amount_msat,
         valid_until_s: validation_context.now_s,
     };
     (charge.check_in_table(validation_context, 0, |_| 0))

@@ -8,7 +8,7 @@ use lnquorum_crypto::{Digest, hash_tagged};
 
 use crate::{Proposal, Rule, Violation};
 
-/// The order of each kind of act that replaces an earlier one.
+/// The order of each kind of admin operation that replaces an earlier one.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct ApprovalOrders {
     pub(super) freezes: ApprovalOrder,
@@ -19,12 +19,12 @@ pub struct ApprovalOrders {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct ApprovalOrder {
     expires_at_s: u64,
-    /// The acts that were recorded with that expiry.
-    act_digests: Vec<Digest>,
+    /// The admin operations that were recorded with that expiry.
+    admin_operation_digests: Vec<Digest>,
 }
 
 impl ApprovalOrder {
-    /// Requires that `proposal`, whose act is not the current one, follows all recorded ones.
+    /// Requires that `proposal`, whose admin operation is not the current one, follows all recorded ones.
     pub fn check_proposal(&self, proposal: &Proposal) -> Result<(), Violation> {
         Rule::ConsoleApproval.require(
             self.is_later(proposal),
@@ -36,24 +36,27 @@ impl ApprovalOrder {
         )
     }
 
-    /// Records that the act of `proposal` is the current one.
+    /// Records that the admin operation of `proposal` is the current one.
     pub fn record_proposal(&mut self, proposal: &Proposal) {
         if proposal.expires_at_s > self.expires_at_s {
             self.expires_at_s = proposal.expires_at_s;
-            self.act_digests.clear();
+            self.admin_operation_digests.clear();
         }
         if self.is_later(proposal) {
-            self.act_digests.push(hash_act(proposal));
+            self.admin_operation_digests
+                .push(hash_admin_operation(proposal));
         }
     }
 
     fn is_later(&self, proposal: &Proposal) -> bool {
         proposal.expires_at_s > self.expires_at_s
             || (proposal.expires_at_s == self.expires_at_s
-                && !self.act_digests.contains(&hash_act(proposal)))
+                && !self
+                    .admin_operation_digests
+                    .contains(&hash_admin_operation(proposal)))
     }
 }
 
-fn hash_act(proposal: &Proposal) -> Digest {
-    hash_tagged("lnquorum/recorded-act/v1", &proposal.act)
+fn hash_admin_operation(proposal: &Proposal) -> Digest {
+    hash_tagged("lnquorum/recorded-act/v1", &proposal.admin_operation)
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::records::Records;
 use super::{Context, Reply, VoteRecord, Voter};
 use crate::{
-    Act, Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal,
+    AdminOperation, Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal,
     CloseRequest, ClosingVersion, InvalidRequest, Missing, Refusal, Response, Slot, find_ballot,
     insert_lock,
 };
@@ -206,7 +206,7 @@ impl Voter {
         if let BallotProposal::Fresh { certified, hold } = proposal {
             // Every voter has what an earlier roster recorded, and a replaced key can complete any other.
             if let Some(approval) = hold.as_ref().and_then(|hold| hold.amendment.as_ref())
-                && let Act::Amend(settings) = &approval.proposal.act
+                && let AdminOperation::Amend(settings) = &approval.proposal.admin_operation
                 && !(self
                     .records
                     .lock()

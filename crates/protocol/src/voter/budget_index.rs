@@ -15,7 +15,7 @@ pub(super) struct BudgetIndex {
     /// How often the requests of each slot name each output.
     output_counts: BTreeMap<(OutPoint, Slot), u32>,
     /// Each outgoing channel, with each slot that has an admitted budget for it.
-    source_slots: BTreeSet<(Slot, Slot)>,
+    incoming_slots: BTreeSet<(Slot, Slot)>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -41,7 +41,7 @@ impl BudgetIndex {
             self.replace_outpoints(slot, &mut entries.certified_outpoints, outpoints);
             let outgoing_slots: Vec<_> = (state.budgets.iter())
                 .filter(|budget| budget.is_admitted)
-                .filter_map(|budget| Some(budget.get_route()?.slot))
+                .filter_map(|budget| Some(budget.get_circuit()?.slot))
                 .collect();
             if outgoing_slots != entries.outgoing_slots {
                 for paid in entries
@@ -49,11 +49,11 @@ impl BudgetIndex {
                     .iter()
                     .filter(|paid| !outgoing_slots.contains(paid))
                 {
-                    self.source_slots.remove(&(*paid, slot));
+                    self.incoming_slots.remove(&(*paid, slot));
                 }
                 let added =
                     (outgoing_slots.iter()).filter(|paid| !entries.outgoing_slots.contains(paid));
-                self.source_slots.extend(added.map(|&paid| (paid, slot)));
+                self.incoming_slots.extend(added.map(|&paid| (paid, slot)));
                 entries.outgoing_slots = outgoing_slots;
             }
         }
@@ -113,8 +113,8 @@ impl BudgetIndex {
     }
 
     /// Lists the slots with an admitted outgoing budget for the channel of `paid_slot`.
-    pub fn list_source_slots(&self, paid_slot: Slot) -> Vec<Slot> {
-        let pairs = (self.source_slots).range((paid_slot, 0)..=(paid_slot, Slot::MAX));
+    pub fn list_incoming_slots(&self, paid_slot: Slot) -> Vec<Slot> {
+        let pairs = (self.incoming_slots).range((paid_slot, 0)..=(paid_slot, Slot::MAX));
         pairs.map(|&(_, slot)| slot).collect()
     }
 }

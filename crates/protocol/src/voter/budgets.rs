@@ -88,7 +88,7 @@ impl Voter {
     pub(super) fn record_close(&self, request: Arc<CloseRequest>) -> Result<Response, Refusal> {
         let slot = request.commitment.slot;
         self.verify_coordinator_signature(&request.signature, &request.commitment)?;
-        let source_slots = {
+        let incoming_slots = {
             let mut records = self.lock_for_close()?;
             if !records.holds_commitment(slot) {
                 return Err(Missing::State(slot).into());
@@ -96,11 +96,11 @@ impl Voter {
             if records.slots[&slot].votes.close_request.is_none() {
                 (records.modify_votes(slot).votes).record_close_request(request);
             }
-            records.budget_index.list_source_slots(slot)
+            records.budget_index.list_incoming_slots(slot)
         };
         Ok(Response::CloseRecord(Box::new(CloseRecord {
             report: self.read_record(slot)?,
-            source_slots,
+            incoming_slots,
         })))
     }
 

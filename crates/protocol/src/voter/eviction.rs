@@ -138,7 +138,8 @@ impl Records {
                 Arc::strong_count(certified) == 1
                     && state.channel.is_some()
                     && state.budgets.is_empty()
-                    && !(state.list_routes()).any(|(_, route)| needs_budget(route.amount_msat))
+                    && !(state.list_circuits())
+                        .any(|(_, circuit)| needs_budget(circuit.amount_msat))
             })
     }
 
@@ -154,7 +155,7 @@ impl Records {
             // A preimage stays stored after its HTLC has ended, which only the state shows.
             || self.preimages.contains_key(&slot)
                 && (record.certified.is_none() || !self.list_live_preimages(slot).is_empty())
-            || self.receipts.contains_key(&slot)
+            || self.inbound_payments.contains_key(&slot)
             || self.restart.reported_slots.contains(&slot)
             || self.archivable_slots.contains(&slot)
             || self.dirty_keys.contains(&RecordKey::Certified(slot))

@@ -9,10 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::Voter;
 use crate::{SignedFeeLock, SlotReport};
 
-/// One voter's preimages, receipts at its seal.
+/// One voter's preimages, inbound payment records at its seal.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct InheritedRecords {
-    /// Each has only preimages and receipts.
+    /// Each has only preimages and inbound payment records.
     pub slots: Vec<SlotReport>,
     /// Only a file of format 5 has any, and they are ignored.
     pub fee_locks: Vec<Arc<SignedFeeLock>>,
@@ -26,10 +26,10 @@ impl Voter {
             .map(|&slot| SlotReport {
                 slot,
                 preimages: records.list_live_preimages(slot),
-                receipts: records.list_receipts(slot),
+                inbound_payments: records.list_inbound_payments(slot),
                 ..SlotReport::default()
             })
-            .filter(|report| !report.preimages.is_empty() || !report.receipts.is_empty());
+            .filter(|report| !report.preimages.is_empty() || !report.inbound_payments.is_empty());
         InheritedRecords {
             slots: slots.collect(),
             fee_locks: Vec::new(),

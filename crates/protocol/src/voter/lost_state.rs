@@ -15,7 +15,7 @@ impl Voter {
             Request::GetReport(_)
             | Request::GetRecord(_)
             | Request::GetPreimages(_)
-            | Request::GetReceipts(_) => true,
+            | Request::GetInboundPayments(_) => true,
             Request::Sign { subject, .. } => {
                 matches!(&**subject, SigningTarget::Spend(request) if !request.is_node_only())
             }

@@ -11,7 +11,7 @@ use super::records::RecordKey;
 use super::{Context, Reply, Voter};
 use crate::{
     Attested, Channel, Charge, ChargeList, ChargeSubject, CreditReport, DAY_S, HtlcRouting,
-    LiveHtlc, MAX_TIP_AGE_S, Outcome, Refusal, Response, Slot, Ticket, Transition,
+    LiveHtlc, MAX_TIP_AGE_S, OfferId, Outcome, Refusal, Response, Slot, Transition,
     ValidationContext, check_funding, is_return_preimage,
 };
 
@@ -24,7 +24,7 @@ pub struct PaymentCredits {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct PaymentRecord {
     slot: Slot,
-    ticket: Ticket,
+    offer_id: OfferId,
     payment_hash: [u8; 32],
     amount_msat: u64,
     /// The part that failed, or that came back in an incoming HTLC.
@@ -38,7 +38,7 @@ impl PaymentRecord {
         Charge {
             subject: ChargeSubject::Payment {
                 slot: self.slot,
-                ticket: self.ticket,
+                offer_id: self.offer_id,
                 payment_hash: self.payment_hash,
             },
             amount_msat: self.amount_msat,
@@ -75,14 +75,14 @@ impl PaymentCredits {
             let credit_msat = find_credit_msat(charge).min(charge.amount_msat);
             if let ChargeSubject::Payment {
                 slot,
-                ticket,
+                offer_id,
                 payment_hash,
             } = charge.subject
                 && credit_msat > known.get_credit_msat(charge)
             {
                 let record = PaymentRecord {
                     slot,
-                    ticket,
+                    offer_id,
                     payment_hash,
                     amount_msat: charge.amount_msat,
                     credit_msat,
@@ -163,12 +163,12 @@ impl Voter {
                     Some(preimage),
                     ChargeSubject::Payment {
                         slot,
-                        ticket,
+                        offer_id,
                         payment_hash,
                     },
                 ) => {
                     payment_hash == live.htlc.payment_hash
-                        && is_return_preimage(&preimage, slot, ticket)
+                        && is_return_preimage(&preimage, slot, offer_id)
                 }
                 _ => false,
             };

@@ -10,11 +10,11 @@ use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::Voter;
 use super::records::{RecordKey, Records};
-use crate::legacy::receipt::USE_MARK_BIT;
+use crate::legacy::inbound_payment::USE_MARK_BIT;
 use crate::{
-    CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
-    MAX_PREIMAGE_SLOT_COUNT, MAX_RECEIPT_PART_COUNT, Missing, PreimageHeights, PreimageReport,
-    Refusal, Response, Slot, SlotReport, Source,
+    CertifiedState, Channel, HtlcPreimage, IncomingHtlcId, InvalidRequest,
+    MAX_INBOUND_PAYMENT_PART_COUNT, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing,
+    PreimageHeights, PreimageReport, Refusal, Response, Slot, SlotReport,
 };
 
 impl Channel {
@@ -54,20 +54,20 @@ impl Voter {
     pub(super) fn record_payment_preimage(
         &self,
         preimage: [u8; 32],
-        parts: &[Source],
+        parts: &[IncomingHtlcId],
         height: Option<u32>,
     ) -> Result<Response, Refusal> {
-        check_count("parts", parts.len(), MAX_RECEIPT_PART_COUNT)?;
+        check_count("parts", parts.len(), MAX_INBOUND_PAYMENT_PART_COUNT)?;
         let mut slot_preimages = BTreeMap::<Slot, PreimageHeights>::new();
         let mut held_states = Vec::new();
-        for &Source { slot, htlc_id } in parts {
+        for &IncomingHtlcId { slot, htlc_id } in parts {
             held_states.push(self.restore_state(slot)?);
             let htlc_id = Some(htlc_id);
             (slot_preimages.entry(slot).or_default())
                 .insert(HtlcPreimage { htlc_id, preimage }, height);
         }
         let mut records = self.records.lock();
-        for &Source { slot, htlc_id } in parts {
+        for &IncomingHtlcId { slot, htlc_id } in parts {
             let certified = records.require_certified(slot, 0)?;
             (certified.state.channel.as_ref())
                 .filter(|channel| htlc_id < channel.next_remote_htlc_id)
@@ -134,12 +134,12 @@ impl Records {
             .collect()
     }
 
-    /// Restores the receipts and preimages of `report` after a lost disk. An intact voter adopts
+    /// Restores the inbound payment records and preimages of `report` after a lost disk. An intact voter adopts
     /// none, so that restarts do not turn a minority's record height into that of K voters.
     pub(super) fn adopt_reported_preimages(&mut self, report: &SlotReport) {
         if self.has_lost_state {
-            for receipt in report.receipts.iter().take(MAX_PREIMAGE_COUNT) {
-                self.adopt_receipt(report.slot, receipt);
+            for inbound_payment in report.inbound_payments.iter().take(MAX_PREIMAGE_COUNT) {
+                self.adopt_inbound_payment(report.slot, inbound_payment);
             }
             // It fails only for a slot without a channel, which needs no preimage.
             self.insert_preimages(report.slot, 0, &report.preimages)

@@ -11,8 +11,8 @@ use super::reported_votes::{ReportedVotes, SlotVotes};
 use super::slot_record::{VoterSlot, omit_oversized_operations};
 use super::{Context, InheritedRecords, Reply, Voter};
 use crate::{
-    Act, Approval, Attested, Cluster, InvalidRequest, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal,
-    Report, ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
+    AdminOperation, Approval, Attested, Cluster, InvalidRequest, PAGE_BYTES, REPORT_SLOT_COUNT,
+    Refusal, Report, ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
     count_encoded_bytes,
 };
 
@@ -184,20 +184,20 @@ impl Voter {
                 .get(index as usize)
                 .map_or(0, |count| *count);
             let is_later = record.count_steps() > known_count;
-            let (preimages, receipts) = match request.has_lost_state {
+            let (preimages, inbound_payments) = match request.has_lost_state {
                 true => (
                     records.list_live_preimages(slot),
-                    records.list_receipts(slot),
+                    records.list_inbound_payments(slot),
                 ),
                 false => Default::default(),
             };
             if is_later
                 || record.has_reportable_votes()
-                || !(preimages.is_empty() && receipts.is_empty())
+                || !(preimages.is_empty() && inbound_payments.is_empty())
             {
                 let report = SlotReport {
                     preimages,
-                    receipts,
+                    inbound_payments,
                     ..record.build_report(slot, known_count)
                 };
                 candidates.push((report, is_later));
@@ -323,7 +323,7 @@ impl Voter {
     /// honest reporter can have one that never spread, so the rest of its report still counts.
     fn adopt_reported_amendments(&self, attested: &Arc<Attested<Report>>, now_s: u64) {
         let apply_amendment = |approval: &Arc<Approval>| {
-            matches!(approval.proposal.act, Act::Amend(_))
+            matches!(approval.proposal.admin_operation, AdminOperation::Amend(_))
                 && self.apply_approval(approval, now_s).is_ok()
         };
         let amendments = &attested.statement.amendments;
@@ -369,8 +369,9 @@ impl Voter {
         {
             self.adopt_state(certified.clone())?;
         }
-        let has_items =
-            report.has_votes() || !report.preimages.is_empty() || !report.receipts.is_empty();
+        let has_items = report.has_votes()
+            || !report.preimages.is_empty()
+            || !report.inbound_payments.is_empty();
         let _held_state = has_items
             .then(|| self.restore_idle_state(report.slot))
             .transpose()?;

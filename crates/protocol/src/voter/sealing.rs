@@ -140,9 +140,9 @@ impl Voter {
                 operation,
                 Operation::Open(_)
                     | Operation::SignRemote { number: 0, .. }
-                    | Operation::HoldLocal { number: 0, .. }
+                    | Operation::StoreLocalCommitment { number: 0, .. }
                     | Operation::Ready { .. }
-                    | Operation::RaiseTicketFloor(_)
+                    | Operation::RaiseOfferIdFloor(_)
                     | Operation::BeginShutdown
                     | Operation::AttachChecks(_)
             )

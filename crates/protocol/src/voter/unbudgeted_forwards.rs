@@ -155,16 +155,16 @@ fn list_unbudgeted_forwards<'a>(
 ) -> Result<Vec<(&'a LiveHtlc, Slot, Htlc)>, Refusal> {
     let mut forwards = Vec::new();
     for live in &state.get_channel()?.htlcs {
-        if let Some((_, Backing::Forward(source))) = live.get_backing()
+        if let Some((_, Backing::Forward(incoming_htlc_id))) = live.get_backing()
             && live.is_newly_offered()
             && !needs_budget(live.htlc.amount_msat)
         {
-            let incoming_state = validation_context.get_state(source.slot)?;
+            let incoming_state = validation_context.get_state(incoming_htlc_id.slot)?;
             let channel = incoming_state.get_channel()?;
-            let incoming = channel.find_htlc(Side::Remote, source.htlc_id);
-            let incoming = incoming.ok_or(Missing::State(source.slot))?.htlc;
+            let incoming = channel.find_htlc(Side::Remote, incoming_htlc_id.htlc_id);
+            let incoming = incoming.ok_or(Missing::State(incoming_htlc_id.slot))?.htlc;
             if channel.is_unbudgeted(&incoming, live.htlc.amount_msat) {
-                forwards.push((live, source.slot, incoming));
+                forwards.push((live, incoming_htlc_id.slot, incoming));
             }
         }
     }

@@ -499,7 +499,7 @@ impl Handover {
         ))
     }
 
-    /// Publishes this voter's preimages, receipts and fee locks, if the rotation has a replacement.
+    /// Publishes this voter's preimages, inbound payment records and fee locks, if the rotation has a replacement.
     fn publish_records(&self, epoch: Epoch) -> Result<(), Interruption> {
         let (plan, identity) = (&self.plan, &self.new_keys.identity);
         if plan.replaced.is_empty() || plan.is_replacement() {

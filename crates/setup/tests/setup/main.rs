@@ -11,7 +11,7 @@ use bitcoin::Network;
 use lnquorum_crypto::Threshold;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
-    Act, Approval, MAX_AMENDMENTS_BYTES, Proposal, Settings, count_encoded_bytes,
+    AdminOperation, Approval, MAX_AMENDMENTS_BYTES, Proposal, Settings, count_encoded_bytes,
 };
 use lnquorum_setup::*;
 use tempfile::TempDir;
@@ -386,7 +386,7 @@ fn consoles_keep_the_last_mebibyte_of_amendments_for_the_replacement_of_keys() {
         edit(&mut settings);
         Approval::new(Proposal {
             expires_at_s: now_s + 60,
-            act: Act::Amend(settings),
+            admin_operation: AdminOperation::Amend(settings),
         })
     };
     let is_approved_after = |used_bytes: usize, suspended: bool, edit: &dyn Fn(&mut Settings)| {

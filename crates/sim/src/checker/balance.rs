@@ -2,12 +2,12 @@
 //!
 //! The adversary chooses one live commitment for each channel, and if and when it reveals each
 //! preimage. A watchtower claims whatever it can. Balances are taken before fees, so fees do not
-//! count as a loss. No route, ticket or stage of the voters' own bookkeeping enters the total.
+//! count as a loss. No circuit, offer id or stage of the voters' own bookkeeping enters the total.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lnquorum_channel::{CommitmentContent, Htlc, Side, compute_payment_hash};
-use lnquorum_protocol::{Limits, Outcome, PROBE_PAYMENT_HASH, Slot, SlotState};
+use lnquorum_protocol::{Limits, Outcome, PADDING_HTLC_PAYMENT_HASH, Slot, SlotState};
 
 use super::Checker;
 use crate::{Property, Violation};
@@ -22,8 +22,8 @@ pub(crate) struct BalanceChecker {
     confirmed: BTreeMap<Slot, ConfirmedCommitment>,
     /// The hashes whose preimage is on the ledger.
     revealed_hashes: BTreeSet<[u8; 32]>,
-    /// The outgoing slot and the ticket of each route that a certified state has had.
-    routes: BTreeSet<(Slot, u64)>,
+    /// The outgoing slot and the offer id of each circuit that a certified state has had.
+    circuits: BTreeSet<(Slot, u64)>,
 }
 
 struct ConfirmedCommitment {
@@ -76,13 +76,13 @@ impl BalanceChecker {
         known_hashes.extend(checker.ballot_preimages.iter().map(compute_payment_hash));
         for (slot, peer) in channels {
             let state = checker.get_state(slot)?;
-            let routes = state
+            let circuits = state
                 .get_channel()?
                 .htlcs
                 .iter()
-                .filter_map(|live| live.get_route());
-            self.routes
-                .extend(routes.map(|route| (route.slot, route.ticket)));
+                .filter_map(|live| live.get_circuit());
+            self.circuits
+                .extend(circuits.map(|circuit| (circuit.slot, circuit.offer_id)));
             let mut live = self.list_live_commitments(&state, peer)?;
             if !self.confirmed.contains_key(&slot) {
                 // A ballot can choose a version that no certified state holds.
@@ -110,10 +110,11 @@ impl BalanceChecker {
                 worst.map(|content| (content.owner, content.number)),
             ),
         )?;
-        // An incoming HTLC that is fulfilled early still pays for the forward of its unused ticket.
-        let has_unused_ticket = self.routes.iter().any(|&(slot, ticket)| {
+        // An incoming HTLC that is fulfilled early still pays for the forward of its unused offer id.
+        let has_unused_offer_id = self.circuits.iter().any(|&(slot, offer_id)| {
             checker.get_state(slot).is_ok_and(|state| {
-                (state.channel.as_ref()).is_some_and(|channel| channel.tickets.is_unused(ticket))
+                (state.channel.as_ref())
+                    .is_some_and(|channel| channel.offer_ids.is_unused(offer_id))
             })
         });
         // It also pays for a forward that is certified, but that no commitment has until it is signed.
@@ -124,7 +125,7 @@ impl BalanceChecker {
             })
         });
         if self.confirmed.is_empty()
-            && !has_unused_ticket
+            && !has_unused_offer_id
             && !has_unsigned_offer
             && choices
                 .iter()
@@ -182,7 +183,7 @@ fn list_stored_preimages(state: &SlotState) -> Result<Vec<[u8; 32]>, Violation> 
     Ok(settled
         .chain(
             channel
-                .tickets
+                .offer_ids
                 .fulfilled
                 .iter()
                 .map(|fulfillment| fulfillment.preimage),
@@ -218,9 +219,9 @@ fn compute_total_msat(
 /// the worst height or never.
 fn compute_worst_value_msat(htlcs: &[Htlc]) -> i128 {
     let gap_blocks = Limits::default().min_expiry_gap_blocks;
-    let claimable = htlcs
-        .iter()
-        .filter(|htlc| htlc.offerer == Side::Local && htlc.payment_hash != PROBE_PAYMENT_HASH);
+    let claimable = htlcs.iter().filter(|htlc| {
+        htlc.offerer == Side::Local && htlc.payment_hash != PADDING_HTLC_PAYMENT_HASH
+    });
     let revealed_values = claimable.map(|claimed| {
         sum_amounts(htlcs, |htlc| match htlc.offerer {
             Side::Local => htlc.cltv_expiry < claimed.cltv_expiry,

@@ -42,8 +42,8 @@ pub(crate) struct Funds {
     peak_sat_per_vb: Cell<u64>,
     has_contest: Cell<bool>,
     has_ledger_fault: Cell<bool>,
-    /// By confirmed commitment, the amounts of the routes into its channel that have no output on it.
-    uncommitted_routes_sat: RefCell<BTreeMap<Txid, Vec<u64>>>,
+    /// By confirmed commitment, the amounts of the circuits into its channel that have no output on it.
+    uncommitted_circuits_sat: RefCell<BTreeMap<Txid, Vec<u64>>>,
     /// By revoked balance output, the height from which the fee of its penalty may rise.
     escalation_heights: RefCell<BTreeMap<OutPoint, u32>>,
 }
@@ -86,7 +86,7 @@ impl Funds {
             has_contest: Cell::default(),
             has_ledger_fault: Cell::default(),
             escalation_heights: RefCell::default(),
-            uncommitted_routes_sat: RefCell::default(),
+            uncommitted_circuits_sat: RefCell::default(),
         }
     }
 
@@ -125,7 +125,7 @@ impl Funds {
     }
 
     /// Records a pin, a conflict, a censoring block or a ledger fault. A claim of ours can then miss
-    /// blocks although it pays the estimate, so near its deadline its fee may rise to half of the HTLCs at stake.
+    /// blocks although it pays the estimate, so near its deadline its fee may rise to half of the HTLCs at risk.
     pub fn record_contest(&self) {
         self.has_contest.set(true);
     }
@@ -135,14 +135,14 @@ impl Funds {
         self.has_ledger_fault.set(true);
     }
 
-    /// Records the routes into the channel of `commitment_txid` that have no output on it. The peer
-    /// may hold their HTLCs on its own commitment, so an anchor spend has them at stake too.
-    pub fn record_uncommitted_routes(&self, commitment_txid: Txid, amounts_sat: Vec<u64>) {
-        (self.uncommitted_routes_sat.borrow_mut()).insert(commitment_txid, amounts_sat);
+    /// Records the circuits into the channel of `commitment_txid` that have no output on it. The peer
+    /// may hold their HTLCs on its own commitment, so an anchor spend has them at risk too.
+    pub fn record_uncommitted_circuits(&self, commitment_txid: Txid, amounts_sat: Vec<u64>) {
+        (self.uncommitted_circuits_sat.borrow_mut()).insert(commitment_txid, amounts_sat);
     }
 
     /// Records the peer's balance on a revoked commitment. A penalty that confirms at or after
-    /// `escalation_height` has it at stake.
+    /// `escalation_height` has it at risk.
     pub fn record_revoked_balance(&self, outpoint: OutPoint, escalation_height: u32) {
         (self.escalation_heights.borrow_mut()).insert(outpoint, escalation_height);
     }
@@ -232,14 +232,14 @@ impl Funds {
     }
 
     /// An anchor spend also pays for its commitment, and has that commitment's HTLCs and
-    /// [uncommitted routes](Self::record_uncommitted_routes) at stake.
+    /// [uncommitted circuits](Self::record_uncommitted_circuits) at risk.
     fn compute_max_fee_sat(
         &self,
         report: &TransactionReport,
         urgent_heights: &UrgentHeights,
     ) -> u64 {
         let transaction = &report.transaction;
-        let (mut vsize, mut values_at_stake_sat) = (transaction.vsize(), Vec::new());
+        let (mut vsize, mut values_at_risk_sat) = (transaction.vsize(), Vec::new());
         for (parent, output) in transaction.input.iter().map(|input| self.get_source(input)) {
             if self.is_ours(&output) {
                 // The child of a funding transaction pays for both.
@@ -247,13 +247,16 @@ impl Funds {
             } else if output.value.to_sat() <= ANCHOR_SAT {
                 let replaces_pin = self.has_contest() && find_shared_anchor(&parent).is_some();
                 vsize += parent.vsize() + usize::from(replaces_pin) * MAX_CHILD_VSIZE;
-                values_at_stake_sat
-                    .extend(parent.output.iter().map(|output| output.value.to_sat()));
-                let routes_sat = self.uncommitted_routes_sat.borrow();
-                values_at_stake_sat
-                    .extend(routes_sat.get(&parent.compute_txid()).into_iter().flatten());
+                values_at_risk_sat.extend(parent.output.iter().map(|output| output.value.to_sat()));
+                let circuits_sat = self.uncommitted_circuits_sat.borrow();
+                values_at_risk_sat.extend(
+                    circuits_sat
+                        .get(&parent.compute_txid())
+                        .into_iter()
+                        .flatten(),
+                );
             } else {
-                values_at_stake_sat.push(output.value.to_sat());
+                values_at_risk_sat.push(output.value.to_sat());
             }
         }
         let is_urgent = |value_sat: &u64| urgent_heights.is_urgent(*value_sat, report.height);
@@ -262,23 +265,24 @@ impl Funds {
         let has_budget = (transaction.input.iter())
             .any(|input| budget_scripts.contains(&self.get_source(input).1.script_pubkey));
         let may_escalate = (self.has_contest() && self.has_ledger_fault.get())
-            || ((self.has_contest() || has_budget) && values_at_stake_sat.iter().any(is_urgent));
-        let stake_sat: u64 = (values_at_stake_sat.into_iter())
+            || ((self.has_contest() || has_budget) && values_at_risk_sat.iter().any(is_urgent));
+        let value_at_risk_sat: u64 = (values_at_risk_sat.into_iter())
             .filter(|value_sat| may_escalate && HTLC_VALUES_SAT.contains(value_sat))
             .sum();
         let sat_per_vb =
             FEERATE_FACTOR * self.peak_sat_per_vb.get() + REPLACEMENT_MARGIN_SAT_PER_VB;
-        (vsize as u64 * sat_per_vb).max((stake_sat + self.compute_penalty_stake_sat(report)) / 2)
+        (vsize as u64 * sat_per_vb)
+            .max((value_at_risk_sat + self.compute_penalty_value_at_risk_sat(report)) / 2)
     }
 
-    /// Sums the [revoked balances](Self::record_revoked_balance) that `report` has at stake.
-    fn compute_penalty_stake_sat(&self, report: &TransactionReport) -> u64 {
+    /// Sums the [revoked balances](Self::record_revoked_balance) that `report` has at risk.
+    fn compute_penalty_value_at_risk_sat(&self, report: &TransactionReport) -> u64 {
         let heights = self.escalation_heights.borrow();
-        let is_at_stake = |input: &&TxIn| {
+        let is_at_risk = |input: &&TxIn| {
             let height = heights.get(&input.previous_output);
             self.has_contest() && height.is_some_and(|&height| report.height >= Some(height))
         };
-        (report.transaction.input.iter().filter(is_at_stake))
+        (report.transaction.input.iter().filter(is_at_risk))
             .map(|input| self.get_source(input).1.value.to_sat())
             .sum()
     }

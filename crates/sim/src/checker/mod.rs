@@ -340,7 +340,7 @@ impl Checker {
                 Operation::SignRemote { updates, .. } => {
                     self.fulfilled_preimages.extend(list_preimages(updates));
                 }
-                Operation::HoldLocal { updates, .. } => {
+                Operation::StoreLocalCommitment { updates, .. } => {
                     self.fulfilled_preimages.extend(list_preimages(updates));
                 }
                 Operation::Open(opening) => history.peer_points.push(opening.remote_point),

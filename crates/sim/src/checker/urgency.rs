@@ -7,12 +7,12 @@ use lnquorum_protocol::{Limits, Operation, Update};
 /// Within this many blocks of its deadline, each missed block raises the feerate of a claim.
 const ESCALATION_BLOCKS: u32 = 12;
 
-/// By amount in sat, the lowest height at which an escalated claim of such an HTLC or route may confirm.
+/// By amount in sat, the lowest height at which an escalated claim of such an HTLC or circuit may confirm.
 #[derive(Default)]
 pub(crate) struct UrgentHeights(BTreeMap<u64, u32>);
 
 impl UrgentHeights {
-    /// Records the HTLCs and routes of a step that has a vote.
+    /// Records the HTLCs and circuits of a step that has a vote.
     pub fn record_operations(&mut self, operations: &[Operation], limits: &Limits) {
         let gap_blocks = limits.min_expiry_gap_blocks;
         let mut record_deadline = |amount_msat: u64, deadline: u32| {
@@ -23,7 +23,7 @@ impl UrgentHeights {
         };
         for operation in operations {
             match operation {
-                Operation::HoldLocal { updates, .. } => {
+                Operation::StoreLocalCommitment { updates, .. } => {
                     for (amount_msat, expiry) in updates.iter().filter_map(get_addition) {
                         record_deadline(amount_msat, expiry);
                     }
@@ -33,9 +33,9 @@ impl UrgentHeights {
                         record_deadline(amount_msat, expiry.saturating_add(gap_blocks / 2));
                     }
                 }
-                Operation::RouteHtlc { route, .. } => record_deadline(
-                    route.amount_msat,
-                    route.cltv_expiry.saturating_add(gap_blocks / 2),
+                Operation::RouteHtlc { circuit, .. } => record_deadline(
+                    circuit.amount_msat,
+                    circuit.cltv_expiry.saturating_add(gap_blocks / 2),
                 ),
                 _ => {}
             }

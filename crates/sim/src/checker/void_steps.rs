@@ -3,8 +3,8 @@
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::spend::Purpose;
 use lnquorum_protocol::{
-    Backing, Charge, ChargeSubject, Cluster, LiveHtlc, RecordKey, Request, Response, Route,
-    SigningTarget, Slot, SlotState, Vote, VoterIndex,
+    Backing, Charge, ChargeSubject, Cluster, LiveHtlc, PaymentCircuit, RecordKey, Request,
+    Response, SigningTarget, Slot, SlotState, Vote, VoterIndex,
 };
 use lnquorum_testkit::script::Disk;
 
@@ -140,19 +140,22 @@ impl Checker {
 
 /// Tells for each kind of entry whether `table` has one for the offered HTLC `live` of `slot`.
 fn list_entry_flags(table: &SlotState, slot: Slot, live: &LiveHtlc) -> Vec<bool> {
-    let Some((ticket, _)) = live.get_backing() else {
+    let Some((offer_id, _)) = live.get_backing() else {
         return Vec::new();
     };
     let (payments, payment_hash) = (&table.payments, live.htlc.payment_hash);
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot,
-        ticket,
+        offer_id,
         amount_msat: live.htlc.amount_msat,
         cltv_expiry: live.htlc.cltv_expiry,
     };
     vec![
-        payments.records.find_record(payment_hash, route).is_some(),
-        (payments.find_entry(&payment_hash)).is_some_and(|entry| entry.parts.contains(&route)),
+        payments
+            .records
+            .find_record(payment_hash, circuit)
+            .is_some(),
+        (payments.find_entry(&payment_hash)).is_some_and(|entry| entry.parts.contains(&circuit)),
         Charge::from_htlc(slot, live, 0).is_some_and(|charge| has_charge(table, &charge.subject)),
     ]
 }

@@ -35,7 +35,7 @@ const ACTIONS: &[Action] = &[
     ("peer settles or fails an HTLC", [8, 1, 4], Adversary::resolve_outgoing),
     ("fail back", [8, 1, 3], Adversary::fail_back),
     ("fulfil back", [3, 0, 1], Adversary::fulfill_back),
-    ("forget a preimage or a release", [3, 0, 2], Adversary::forget_tickets),
+    ("forget a preimage or a release", [3, 0, 2], Adversary::forget_offer_ids),
     ("replaced commitment", [3, 1, 1], Adversary::replace_commitment),
     ("postponed step", [2, 0, 2], Adversary::resume_postponed_steps),
     ("payment", [2, 0, 0], Adversary::send_payment),

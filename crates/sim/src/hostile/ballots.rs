@@ -44,7 +44,7 @@ impl Adversary {
                 self.simulation.draw_range(0..8),
                 &mut operations[usize::from(stores_secret)],
             ) {
-                (0, Operation::HoldLocal { signatures, .. }) => {
+                (0, Operation::StoreLocalCommitment { signatures, .. }) => {
                     Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
                 }
                 (1, _) => drop(operations.pop()),

@@ -152,7 +152,7 @@ impl Adversary {
                 .insert(slot, content.per_commitment_point))
             .is_none();
             if is_new {
-                self.record_uncommitted_routes(
+                self.record_uncommitted_circuits(
                     slot,
                     close.commitment.txid,
                     &close.commitment.output_kinds,
@@ -188,9 +188,9 @@ impl Adversary {
         self.check_balance();
     }
 
-    /// Shows the fee checker the certified and pending routes into `slot` that have no HTLC in
-    /// `output_kinds`. Routes that share a ticket count once.
-    fn record_uncommitted_routes(
+    /// Shows the fee checker the certified and pending circuits into `slot` that have no HTLC in
+    /// `output_kinds`. Circuits that share an offer id count once.
+    fn record_uncommitted_circuits(
         &self,
         slot: Slot,
         commitment_txid: Txid,
@@ -202,18 +202,18 @@ impl Adversary {
             .flat_map(|slot| self.node.get_state(slot));
         let pending = (self.unfinished_steps.iter()).flat_map(|(step, _)| step.state.clone());
         for state in certified.chain(pending) {
-            for (_, route) in state.list_routes() {
+            for (_, circuit) in state.list_circuits() {
                 let has_output = output_kinds.iter().any(|kind| {
-                    matches!(kind, OutputKind::Htlc(htlc) if htlc.offerer == Side::Local && htlc.amount_msat == route.amount_msat)
+                    matches!(kind, OutputKind::Htlc(htlc) if htlc.offerer == Side::Local && htlc.amount_msat == circuit.amount_msat)
                 });
-                if route.slot == slot && !has_output {
-                    amounts_sat.insert(route.ticket, route.amount_msat / 1000);
+                if circuit.slot == slot && !has_output {
+                    amounts_sat.insert(circuit.offer_id, circuit.amount_msat / 1000);
                 }
             }
         }
         tracing::debug!(slot, ?amounts_sat, "uncommitted routes by ticket");
         (self.simulation.funds)
-            .record_uncommitted_routes(commitment_txid, amounts_sat.into_values().collect());
+            .record_uncommitted_circuits(commitment_txid, amounts_sat.into_values().collect());
     }
 
     /// Returns who has taken `outpoint` for good. With `is_revocable`, the peer's spend is an HTLC
@@ -246,7 +246,7 @@ impl Adversary {
         self.pass_deadlines().await?;
         self.interference_probability = 0.0;
         simulation.set_feerate(1);
-        // A pending probe of 1 msat rounds our balance of its channel down.
+        // A pending padding HTLC of 1 msat rounds our balance of its channel down.
         let income_sat = self.balance.get_minimum_sat() - CHANNEL_SLOTS.len() as i64;
         for _ in 0..MAX_BATCH_COUNT {
             self.pass_blocks(BLOCK_BATCH_SIZE).await?;
@@ -302,7 +302,7 @@ impl Adversary {
             })
     }
 
-    /// Requires that we paid no fee for a commitment of `slot` that gave us nothing, unless a route
+    /// Requires that we paid no fee for a commitment of `slot` that gave us nothing, unless a circuit
     /// into the channel could have hidden a forward. The node may pay for any shared anchor, within
     /// `daily_fee_limit_sat`.
     fn check_anchor_fee(&mut self, slot: Slot) -> Result<(), Violation> {

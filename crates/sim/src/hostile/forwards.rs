@@ -2,8 +2,8 @@
 
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::{
-    Act, Backing, Evidence, LiveHtlc, LocalUpdate, Operation, PAYMENT_SLOT, PROBE_PAYMENT_HASH,
-    Payment, Route, Slot, Source, Ticket, Update,
+    AdminOperation, Backing, Evidence, IncomingHtlcId, LiveHtlc, LocalUpdate, OfferId, Operation,
+    PADDING_HTLC_PAYMENT_HASH, PAYMENT_SLOT, Payment, PaymentCircuit, Slot, Update,
 };
 
 use super::{ActionResult, Adversary, get_other_slot, require_item};
@@ -40,9 +40,9 @@ impl Adversary {
             .find(|preimage| compute_payment_hash(preimage) == payment_hash)
     }
 
-    pub(super) fn take_ticket(&mut self) -> Ticket {
-        self.next_ticket += 1;
-        self.next_ticket
+    pub(super) fn take_offer_id(&mut self) -> OfferId {
+        self.next_offer_id += 1;
+        self.next_offer_id
     }
 
     pub(super) fn take_payment_id(&mut self) -> u64 {
@@ -94,16 +94,16 @@ impl Adversary {
         }
         let incoming = self.draw_htlc(slot, Side::Remote)?;
         let htlc_id = incoming.htlc.id;
-        let mut route = incoming
-            .get_route()
+        let mut circuit = incoming
+            .get_circuit()
             .filter(|_| self.simulation.draw_bool(0.5))
-            .unwrap_or_else(|| Route {
+            .unwrap_or_else(|| PaymentCircuit {
                 slot: if self.simulation.draw_bool(0.9) {
                     get_other_slot(slot)
                 } else {
                     slot
                 },
-                ticket: self.take_ticket(),
+                offer_id: self.take_offer_id(),
                 amount_msat: incoming.htlc.amount_msat,
                 cltv_expiry: incoming.htlc.cltv_expiry
                     - self.node.settings.limits.min_expiry_gap_blocks,
@@ -111,28 +111,28 @@ impl Adversary {
         let mut payment_hash = incoming.htlc.payment_hash;
         if self.is_deviating() {
             match self.simulation.draw_range(0..4) {
-                0 => route.amount_msat += 1,
-                1 => route.cltv_expiry = incoming.htlc.cltv_expiry - 1,
-                2 => route.ticket = self.simulation.draw_range(0..=self.next_ticket),
+                0 => circuit.amount_msat += 1,
+                1 => circuit.cltv_expiry = incoming.htlc.cltv_expiry - 1,
+                2 => circuit.offer_id = self.simulation.draw_range(0..=self.next_offer_id),
                 _ => payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id())),
             }
         }
-        self.expiries.insert(route.cltv_expiry);
-        self.routed_slots.insert(route.slot);
-        if incoming.get_route() != Some(route) {
+        self.expiries.insert(circuit.cltv_expiry);
+        self.routed_slots.insert(circuit.slot);
+        if incoming.get_circuit() != Some(circuit) {
             if !self.is_deviating() {
                 self.settle_exchange(slot).ok();
             }
             self.finish_steps(slot).ok();
-            self.submit(slot, vec![Operation::RouteHtlc { htlc_id, route }])
+            self.submit(slot, vec![Operation::RouteHtlc { htlc_id, circuit }])
                 .ok();
         }
         let update = build_offer(
-            route,
+            circuit,
             payment_hash,
-            Backing::Forward(Source { slot, htlc_id }),
+            Backing::Forward(IncomingHtlcId { slot, htlc_id }),
         );
-        self.send_updates(route.slot, vec![update])
+        self.send_updates(circuit.slot, vec![update])
     }
 
     /// The peer fails one of our HTLCs, or settles it with the right or a wrong preimage.
@@ -156,25 +156,28 @@ impl Adversary {
         let (slot, incoming) = self.draw_any_htlc(slot, Side::Remote)?;
         let htlc_id = incoming.htlc.id;
         self.finish_steps(slot).ok();
-        if let Some(route) = incoming.get_route() {
+        if let Some(circuit) = incoming.get_circuit() {
             if self.is_deviating() {
-                self.submit(route.slot, vec![Operation::CancelTicket(route.ticket)])
-                    .ok();
+                self.submit(
+                    circuit.slot,
+                    vec![Operation::CancelOfferId(circuit.offer_id)],
+                )
+                .ok();
             }
-            let state = self.node.get_state(route.slot)?;
+            let state = self.node.get_state(circuit.slot)?;
             let is_released = state
                 .get_channel()?
-                .tickets
+                .offer_ids
                 .released
-                .contains(&route.ticket);
+                .contains(&circuit.offer_id);
             let evidence = if is_released && !self.is_deviating() {
                 Evidence::Certified
             } else {
-                self.draw_evidence(route.slot)
+                self.draw_evidence(circuit.slot)
             };
             let unroute = Operation::UnrouteHtlc { htlc_id, evidence };
-            let bar =
-                (!is_released && !self.is_deviating()).then_some(Operation::BarRoutes { htlc_id });
+            let bar = (!is_released && !self.is_deviating())
+                .then_some(Operation::BarCircuits { htlc_id });
             self.submit(slot, [unroute].into_iter().chain(bar).collect())
                 .ok();
             if self.simulation.draw_bool(0.2) {
@@ -184,12 +187,12 @@ impl Adversary {
         self.send_updates(slot, vec![Update::Fail { htlc_id }])
     }
 
-    /// Settles an incoming HTLC that has a route.
+    /// Settles an incoming HTLC that has a circuit.
     pub(super) fn fulfill_back(&mut self, slot: Slot) -> ActionResult {
         let (slot, incoming) = self.draw_any_htlc(slot, Side::Remote)?;
         let preimage = require_item(
             incoming
-                .get_route()
+                .get_circuit()
                 .and(self.find_preimage(incoming.htlc.payment_hash)),
         )?;
         self.send_updates(
@@ -201,20 +204,20 @@ impl Adversary {
         )
     }
 
-    pub(super) fn forget_tickets(&mut self, slot: Slot) -> ActionResult {
+    pub(super) fn forget_offer_ids(&mut self, slot: Slot) -> ActionResult {
         self.finish_steps(slot).ok();
         let state = self.node.get_state(slot)?;
-        let tickets = &state.get_channel()?.tickets;
+        let offer_ids = &state.get_channel()?.offer_ids;
         let operation = match (
-            self.simulation.draw_item(&tickets.fulfilled),
-            self.simulation.draw_item(&tickets.released),
+            self.simulation.draw_item(&offer_ids.fulfilled),
+            self.simulation.draw_item(&offer_ids.released),
         ) {
             (Some(fulfillment), _) => Operation::ForgetPreimage {
-                ticket: fulfillment.ticket,
-                evidence: self.draw_evidence(fulfillment.source.slot),
+                offer_id: fulfillment.offer_id,
+                evidence: self.draw_evidence(fulfillment.incoming_htlc_id.slot),
             },
-            (_, Some(ticket)) => Operation::ForgetRelease(ticket),
-            _ => Operation::RaiseTicketFloor(self.simulation.draw_range(0..=self.next_ticket)),
+            (_, Some(offer_id)) => Operation::ForgetRelease(offer_id),
+            _ => Operation::RaiseOfferIdFloor(self.simulation.draw_range(0..=self.next_offer_id)),
         };
         self.submit(slot, vec![operation])
     }
@@ -250,19 +253,22 @@ impl Adversary {
         let state = self.node.get_state(slot)?;
         let channel = state.get_channel()?;
         let dropped = require_item(channel.htlcs.iter().find(|live| live.is_newly_offered()))?;
-        let probe = Route {
+        let padding_htlc = PaymentCircuit {
             slot,
-            ticket: self.take_ticket(),
+            offer_id: self.take_offer_id(),
             amount_msat: 1,
             cltv_expiry: self.draw_expiry(Side::Local),
         };
-        let probe = self
-            .simulation
-            .draw_bool(0.5)
-            .then(|| build_offer(probe, PROBE_PAYMENT_HASH, Backing::Probe));
+        let padding_htlc = self.simulation.draw_bool(0.5).then(|| {
+            build_offer(
+                padding_htlc,
+                PADDING_HTLC_PAYMENT_HASH,
+                Backing::PaddingHtlc,
+            )
+        });
         let operation = Operation::SignRemote {
             number: channel.next_remote_number - 1,
-            updates: probe.into_iter().collect(),
+            updates: padding_htlc.into_iter().collect(),
             dropped_htlc_ids: vec![dropped.htlc.id],
         };
         self.submit(slot, vec![operation])?;
@@ -274,9 +280,9 @@ impl Adversary {
 
     /// Pays the one approved payment, often more than once, or pays without an approval.
     pub(super) fn send_payment(&mut self, slot: Slot) -> ActionResult {
-        let mut route = Route {
+        let mut circuit = PaymentCircuit {
             slot,
-            ticket: self.take_ticket(),
+            offer_id: self.take_offer_id(),
             amount_msat: PAYMENT_MSAT,
             cltv_expiry: self.draw_expiry(Side::Local),
         };
@@ -285,9 +291,9 @@ impl Adversary {
             let backing = require_item(self.simulation.draw_item(&[
                 Backing::Payment,
                 Backing::DailyLimit,
-                Backing::Probe,
+                Backing::PaddingHtlc,
             ]))?;
-            return self.send_updates(slot, vec![build_offer(route, payment_hash, backing)]);
+            return self.send_updates(slot, vec![build_offer(circuit, payment_hash, backing)]);
         }
         self.reserve_payment_slot()?;
         self.finish_steps(PAYMENT_SLOT).ok();
@@ -303,9 +309,9 @@ impl Adversary {
                 {
                     operations.push(Operation::UnroutePayment {
                         payment_hash,
-                        route: part,
+                        circuit: part,
                     });
-                    route.amount_msat = part.amount_msat;
+                    circuit.amount_msat = part.amount_msat;
                 }
                 payment_hash
             }
@@ -313,13 +319,13 @@ impl Adversary {
                 let payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));
                 let payment = Payment {
                     payment_hash,
-                    amount_msat: route.amount_msat,
+                    amount_msat: circuit.amount_msat,
                     fee_limit_msat: 0,
                 };
-                let approval = self
-                    .simulation
-                    .keys
-                    .approve_act(Act::Pay(payment), ClusterKeys::NOW_S + 3600);
+                let approval = self.simulation.keys.approve_admin_operation(
+                    AdminOperation::Pay(payment),
+                    ClusterKeys::NOW_S + 3600,
+                );
                 self.balance
                     .record_approval(payment_hash, payment.amount_msat);
                 operations.push(Operation::AddPayment(Box::new(approval)));
@@ -328,21 +334,25 @@ impl Adversary {
         };
         operations.push(Operation::RoutePayment {
             payment_hash,
-            route,
+            circuit,
         });
         self.submit(PAYMENT_SLOT, operations).ok();
         self.send_updates(
             slot,
-            vec![build_offer(route, payment_hash, Backing::Payment)],
+            vec![build_offer(circuit, payment_hash, Backing::Payment)],
         )
     }
 }
 
-pub(super) fn build_offer(route: Route, payment_hash: [u8; 32], backing: Backing) -> LocalUpdate {
+pub(super) fn build_offer(
+    circuit: PaymentCircuit,
+    payment_hash: [u8; 32],
+    backing: Backing,
+) -> LocalUpdate {
     Update::Add {
-        amount_msat: route.amount_msat,
+        amount_msat: circuit.amount_msat,
         payment_hash,
-        cltv_expiry: route.cltv_expiry,
-        funding: (route.ticket, backing),
+        cltv_expiry: circuit.cltv_expiry,
+        funding: (circuit.offer_id, backing),
     }
 }

@@ -30,7 +30,7 @@ use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    CertifiedState, CloseCertificate, Operation, PAYMENT_SLOT, Slot, Ticket, VoterIndex,
+    CertifiedState, CloseCertificate, OfferId, Operation, PAYMENT_SLOT, Slot, VoterIndex,
 };
 use rand::seq::SliceRandom;
 
@@ -85,11 +85,11 @@ struct Adversary {
     closes: BTreeMap<Txid, Rc<Close>>,
     /// The channels whose commitment was revoked when it confirmed.
     breached_slots: Vec<Slot>,
-    /// The outgoing channel of each route that was ever proposed.
+    /// The outgoing channel of each circuit that was ever proposed.
     routed_slots: BTreeSet<Slot>,
     /// The fee of each transaction that the devices signed for the hostile node with wallet inputs.
     node_fees_sat: std::collections::BTreeMap<bitcoin::Txid, u64>,
-    /// The expiry of each HTLC and route that was ever proposed.
+    /// The expiry of each HTLC and circuit that was ever proposed.
     expiries: BTreeSet<u32>,
     /// The claims of the peers.
     peer_txids: BTreeSet<Txid>,
@@ -107,7 +107,7 @@ struct Adversary {
     /// Whether a scenario is running. It has no breach, because the penalty would hide its loss.
     is_scripted: bool,
     next_payment_id: u64,
-    next_ticket: Ticket,
+    next_offer_id: OfferId,
 }
 
 pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {

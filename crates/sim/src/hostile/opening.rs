@@ -94,7 +94,7 @@ impl Adversary {
             interference_probability: 0.0,
             due_block_count: 0,
             next_payment_id: 0,
-            next_ticket: 0,
+            next_offer_id: 0,
             actions: Default::default(),
             balance: Default::default(),
             unfinished_steps: Default::default(),

@@ -4,7 +4,8 @@
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Backing, LocalUpdate, Operation, PROBE_PAYMENT_HASH, RemoteSecret, Route, Slot, Source, Update,
+    Backing, IncomingHtlcId, LocalUpdate, Operation, PADDING_HTLC_PAYMENT_HASH, PaymentCircuit,
+    RemoteSecret, Slot, Update,
 };
 use lnquorum_testkit::script::{Ballot, ScriptError, build_add, build_preimage};
 
@@ -18,7 +19,7 @@ const INCOMING_SLOT: Slot = 1;
 /// We always have a balance in this channel.
 const OUTGOING_SLOT: Slot = 2;
 const HIGH_SAT_PER_VB: u64 = 60;
-/// Needs no budget, and is not worth claiming at any feerate, so its route raises no close's fee.
+/// Needs no budget, and is not worth claiming at any feerate, so its circuit raises no close's fee.
 const UNCLAIMABLE_MSAT: u64 = 500_000;
 const BALLOT_COUNT: u32 = 12;
 
@@ -53,7 +54,7 @@ impl Adversary {
                 self.toggle_ledger_view_of(self.simulation.plan.get_last_device());
                 self.pass_deadlines().await?;
                 // No voter with a current view would admit a budget for this HTLC.
-                (self.postpone_forward(|route| route.amount_msat = UNCLAIMABLE_MSAT)).ok();
+                (self.postpone_forward(|circuit| circuit.amount_msat = UNCLAIMABLE_MSAT)).ok();
                 self.resume_steps_at_height(first_height, OUTGOING_SLOT);
             }
             Scenario::PinnedOlderCommitment => {
@@ -86,13 +87,13 @@ impl Adversary {
         self.add_incoming(INCOMING_SLOT)?;
         let (_, unrouted_offer) = self.build_forward(|_| {})?;
         self.send_offer(unrouted_offer).ok();
-        self.send_forward(|route| route.amount_msat += 1).ok();
-        self.send_forward(|route| route.cltv_expiry += 1).ok();
+        self.send_forward(|circuit| circuit.amount_msat += 1).ok();
+        self.send_forward(|circuit| circuit.cltv_expiry += 1).ok();
         self.send_forward_after_wrong_hash().ok();
         self.send_forward(|_| {}).ok();
         self.fulfill_forward(Some([0; 32])).ok();
         self.fulfill_forward(None).ok();
-        self.forget_tickets(OUTGOING_SLOT).ok();
+        self.forget_offer_ids(OUTGOING_SLOT).ok();
         // The first of these payments is valid.
         for _ in 0..4 {
             self.send_payment(OUTGOING_SLOT).ok();
@@ -105,20 +106,20 @@ impl Adversary {
         self.settle_exchange(OUTGOING_SLOT).ok();
         // This offer is last, because a refused sign check leaves an unsigned commitment.
         let (payment_id, expiry) = (self.take_payment_id(), self.draw_expiry(Side::Local));
-        let funding = (self.take_ticket(), Backing::DailyLimit);
+        let funding = (self.take_offer_id(), Backing::DailyLimit);
         (self.send_offer(build_add(payment_id, PAYMENT_MSAT, expiry, funding))).ok();
         Ok(())
     }
 
-    /// Offers a probe, which the peer acknowledges with a wrong secret.
+    /// Offers a padding HTLC, which the peer acknowledges with a wrong secret.
     fn send_wrong_secret(&mut self) -> ActionResult {
-        let probe = Update::Add {
+        let padding_htlc = Update::Add {
             amount_msat: 1,
-            payment_hash: PROBE_PAYMENT_HASH,
+            payment_hash: PADDING_HTLC_PAYMENT_HASH,
             cltv_expiry: self.draw_expiry(Side::Local),
-            funding: (self.take_ticket(), Backing::Probe),
+            funding: (self.take_offer_id(), Backing::PaddingHtlc),
         };
-        let signing = self.build_signing(probe)?;
+        let signing = self.build_signing(padding_htlc)?;
         self.submit(OUTGOING_SLOT, vec![signing])?;
         let state = self.node.get_state(OUTGOING_SLOT)?;
         let mut revocation = self.get_peer(OUTGOING_SLOT).build_revocation(&state)?;
@@ -128,29 +129,29 @@ impl Adversary {
         self.submit(OUTGOING_SLOT, vec![revocation])
     }
 
-    /// Returns the routing and the offer of the incoming HTLC's forward, after `falsify_route`.
+    /// Returns the routing and the offer of the incoming HTLC's forward, after `falsify_circuit`.
     fn build_forward(
         &mut self,
-        falsify_route: fn(&mut Route),
+        falsify_circuit: fn(&mut PaymentCircuit),
     ) -> Result<(Operation, LocalUpdate), ScriptError> {
         let htlc = self.draw_htlc(INCOMING_SLOT, Side::Remote)?.htlc;
-        let mut route = Route {
+        let mut circuit = PaymentCircuit {
             slot: OUTGOING_SLOT,
-            ticket: self.take_ticket(),
+            offer_id: self.take_offer_id(),
             amount_msat: htlc.amount_msat,
             cltv_expiry: htlc.cltv_expiry - self.node.settings.limits.min_expiry_gap_blocks,
         };
-        falsify_route(&mut route);
+        falsify_circuit(&mut circuit);
         let (slot, htlc_id) = (INCOMING_SLOT, htlc.id);
-        let backing = Backing::Forward(Source { slot, htlc_id });
-        let offer = build_offer(route, htlc.payment_hash, backing);
-        self.expiries.insert(route.cltv_expiry);
-        self.routed_slots.insert(route.slot);
-        Ok((Operation::RouteHtlc { htlc_id, route }, offer))
+        let backing = Backing::Forward(IncomingHtlcId { slot, htlc_id });
+        let offer = build_offer(circuit, htlc.payment_hash, backing);
+        self.expiries.insert(circuit.cltv_expiry);
+        self.routed_slots.insert(circuit.slot);
+        Ok((Operation::RouteHtlc { htlc_id, circuit }, offer))
     }
 
-    fn send_forward(&mut self, falsify_route: fn(&mut Route)) -> ActionResult {
-        let (routing, offer) = self.build_forward(falsify_route)?;
+    fn send_forward(&mut self, falsify_circuit: fn(&mut PaymentCircuit)) -> ActionResult {
+        let (routing, offer) = self.build_forward(falsify_circuit)?;
         self.submit(INCOMING_SLOT, vec![routing])?;
         self.send_offer(offer)
     }
@@ -167,8 +168,8 @@ impl Adversary {
             .or_else(|_| self.send_offer(offer))
     }
 
-    fn postpone_forward(&mut self, edit_route: fn(&mut Route)) -> ActionResult {
-        let (routing, offer) = self.build_forward(edit_route)?;
+    fn postpone_forward(&mut self, edit_circuit: fn(&mut PaymentCircuit)) -> ActionResult {
+        let (routing, offer) = self.build_forward(edit_circuit)?;
         self.submit(INCOMING_SLOT, vec![routing])?;
         let signing = self.build_signing(offer)?;
         self.postpone_step(OUTGOING_SLOT, signing)

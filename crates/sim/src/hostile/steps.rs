@@ -420,7 +420,7 @@ impl Adversary {
 
     /// Gives disjoint sets of voters different steps for one sequence number. Each holds another
     /// version of our next commitment, may revoke the last one in the same step, or differs in a
-    /// ticket.
+    /// offer id.
     pub(super) fn propose_conflicting_steps(&mut self, slot: Slot) -> ActionResult {
         let is_holding = self
             .node

@@ -68,7 +68,7 @@ impl Model {
 
     /// Returns the channel whose funding output `transaction` spends, directly or through outputs whose
     /// script is not one of `own_scripts`.
-    pub(super) fn find_source_channel(
+    pub(super) fn find_incoming_channel(
         &self,
         chain: &Chain,
         transaction: &Transaction,
@@ -82,7 +82,7 @@ impl Model {
             funded.map(|(key, _)| *key).or_else(|| {
                 let is_own = own_scripts.contains(&chain.get_output(outpoint)?.script_pubkey);
                 let parent = chain.get_transaction(outpoint.txid).filter(|_| !is_own)?;
-                self.find_source_channel(chain, parent, own_scripts, max_depth.checked_sub(1)?)
+                self.find_incoming_channel(chain, parent, own_scripts, max_depth.checked_sub(1)?)
             })
         })
     }
@@ -145,7 +145,7 @@ impl Model {
             {
                 due.push(htlc.channel);
             }
-            // A watchtower takes a route that the node has not cancelled for an offered HTLC.
+            // A watchtower takes a circuit that the node has not cancelled for an offered HTLC.
             if let Some(forward) = self.find_forward(htlc.terms.hash, htlc.terms.amount_msat)
                 && height >= forward.expiry
                 && was_unreachable(&forward.outgoing, forward.expiry)

@@ -24,9 +24,9 @@ impl Model {
         let Some(height) = chain.get_height(txid) else {
             return Ok(());
         };
-        let channel = self.find_source_channel(chain, transaction, own_scripts, 2);
+        let channel = self.find_incoming_channel(chain, transaction, own_scripts, 2);
         let is_close = self
-            .find_source_channel(chain, transaction, own_scripts, 0)
+            .find_incoming_channel(chain, transaction, own_scripts, 0)
             .is_some();
         let (mut input_sat, mut vsize) = (0, transaction.vsize());
         for outpoint in transaction.input.iter().map(|input| input.previous_output) {
@@ -56,13 +56,13 @@ impl Model {
             .htlcs
             .iter()
             .filter(|htlc| htlc.channel == key && !htlc.is_ended);
-        let routes = self
+        let circuits = self
             .forwards
             .iter()
             .filter(|forward| forward.outgoing == key);
         self.channels[&key].is_breached
             || (htlcs.map(|htlc| htlc.terms.expiry))
-                .chain(routes.map(|forward| forward.expiry))
+                .chain(circuits.map(|forward| forward.expiry))
                 .any(|expiry| expiry <= height + ESCALATION_BLOCKS)
     }
 }

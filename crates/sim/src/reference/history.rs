@@ -143,7 +143,7 @@ impl Model {
             };
             let is_withdrawal = (transaction.output.iter())
                 .any(|output| self.withdrawals_sat.contains_key(&output.script_pubkey));
-            let is_claim = self.find_source_channel(chain, transaction, &own_scripts, 2).is_some();
+            let is_claim = self.find_incoming_channel(chain, transaction, &own_scripts, 2).is_some();
             let has_own_input = (transaction.input.iter())
                 .filter_map(|input| chain.get_output(input.previous_output))
                 .any(|output| is_ours(&output.script_pubkey));

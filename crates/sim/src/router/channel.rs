@@ -59,7 +59,7 @@ pub(super) struct ChannelTask {
     /// By id, the onions of the incoming HTLCs.
     pub onions: BTreeMap<u64, OnionPacket>,
     /// The offers that the newest commitment has, and that the devices refuse to sign.
-    pub dropped_tickets: BTreeSet<u64>,
+    pub dropped_offer_ids: BTreeSet<u64>,
     pub is_shutdown_requested: bool,
     pub is_force_close_due: bool,
 }
@@ -130,7 +130,7 @@ impl Router {
                 ..Link::default()
             },
             onions: BTreeMap::new(),
-            dropped_tickets: BTreeSet::new(),
+            dropped_offer_ids: BTreeSet::new(),
             is_shutdown_requested: false,
             is_force_close_due: false,
         };
@@ -163,11 +163,11 @@ impl ChannelTask {
                     (self.link.connection.as_ref()).is_some_and(|own| Rc::ptr_eq(own, &connection));
                 if let Message::UpdateFulfillHtlc(fulfill) = &*message
                     && let mut htlcs = self.get_view().htlcs.into_iter()
-                    && let Some(ticket) =
+                    && let Some(offer_id) =
                         htlcs.find_map(|htlc| htlc.ticket.filter(|_| htlc.id == fulfill.id))
                 {
                     self.router
-                        .set_stage(ticket, OfferStage::Fulfilled(fulfill.payment_preimage));
+                        .set_stage(offer_id, OfferStage::Fulfilled(fulfill.payment_preimage));
                 }
                 if is_current && !connection.closed.is_cancelled() && !self.handle.is_closing.get()
                 {

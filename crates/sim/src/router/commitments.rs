@@ -245,7 +245,7 @@ impl ChannelTask {
                 get_trailer("lnquorum-ticket"),
                 get_trailer("lnquorum-htlc-id"),
             ) {
-                (Some(ticket), Some(_)) if self.dropped_tickets.insert(ticket) => {
+                (Some(offer_id), Some(_)) if self.dropped_offer_ids.insert(offer_id) => {
                     self.router
                         .simulation
                         .count_event("gateway/replaced commitments");
@@ -253,7 +253,7 @@ impl ChannelTask {
                     self.link.lacks_commitment = true;
                 }
                 (_, Some(_)) => return Err(status),
-                (ticket, None) if self.router.refuse_updates(self.slot, ticket, &updates) => {
+                (offer_id, None) if self.router.refuse_updates(self.slot, offer_id, &updates) => {
                     return Ok(());
                 }
                 _ => return Err(status),
@@ -273,15 +273,15 @@ impl ChannelTask {
         };
         if self.link.lacks_commitment {
             request.commitment_number -= 1;
-            let tickets = view.htlcs.iter().filter_map(|htlc| htlc.ticket);
-            request.dropped_tickets = tickets
-                .filter(|ticket| self.dropped_tickets.contains(ticket))
+            let offer_ids = view.htlcs.iter().filter_map(|htlc| htlc.ticket);
+            request.dropped_tickets = offer_ids
+                .filter(|offer_id| self.dropped_offer_ids.contains(offer_id))
                 .collect();
             request.updates = match request.dropped_tickets.is_empty() {
                 true => view.unacknowledged_updates.clone(),
-                // The commitment keeps the probe of an earlier replacement.
-                false if view.unacknowledged_updates.iter().any(is_probe) => Vec::new(),
-                false => vec![self.router.build_probe(self.slot)],
+                // The commitment keeps the padding HTLC of an earlier replacement.
+                false if view.unacknowledged_updates.iter().any(is_padding_htlc) => Vec::new(),
+                false => vec![self.router.build_padding_htlc(self.slot)],
             };
             return Some(request);
         }
@@ -335,8 +335,8 @@ impl ChannelTask {
         let channel_id = self.id;
         match update.kind.clone() {
             Some(Kind::Add(add)) => {
-                let ticket = add.backing.unwrap_or_default().ticket;
-                let htlc = view.htlcs.iter().find(|htlc| htlc.ticket == Some(ticket));
+                let offer_id = add.backing.unwrap_or_default().ticket;
+                let htlc = view.htlcs.iter().find(|htlc| htlc.ticket == Some(offer_id));
                 self.send_message(UpdateAddHtlc {
                     channel_id,
                     id: htlc
@@ -345,7 +345,7 @@ impl ChannelTask {
                     amount_msat: add.amount_msat,
                     payment_hash: parse_bytes(&add.payment_hash),
                     cltv_expiry: add.cltv_expiry,
-                    onion: self.router.get_offer(ticket).onion,
+                    onion: self.router.get_offer(offer_id).onion,
                     path_key: None,
                 });
             }
@@ -364,7 +364,7 @@ impl ChannelTask {
     }
 }
 
-fn is_probe(update: &proto::Update) -> bool {
+fn is_padding_htlc(update: &proto::Update) -> bool {
     matches!(&update.kind, Some(proto::update::Kind::Add(add))
         if add.backing.is_some_and(|backing| backing.kind() == proto::backing::Kind::Probe))
 }

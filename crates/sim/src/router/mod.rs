@@ -22,7 +22,7 @@ use futures::{SinkExt, StreamExt};
 use lnquorum_channel::wire::{ChannelId, Init, Message, NodeKey, Session};
 use lnquorum_client::Client;
 use lnquorum_gateway::proto::signer_server::Signer;
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc;
 use tokio_util::codec::{FramedRead, FramedWrite};
@@ -46,9 +46,9 @@ pub(crate) struct Router {
     tables: RefCell<Tables>,
     /// Whether calls are cancelled, repeated and abandoned.
     pub disturbs_calls: Cell<bool>,
-    /// Whether it drops the preimages and the released tickets that it no longer needs.
-    forgets_tickets: bool,
-    /// The probability that it leaves a change of a route to its next pass.
+    /// Whether it drops the preimages and the released offer ids that it no longer needs.
+    forgets_offer_ids: bool,
+    /// The probability that it leaves a change of a circuit to its next pass.
     delay_probability: f64,
 }
 
@@ -79,7 +79,7 @@ impl Router {
             tables: RefCell::default(),
             disturbs_calls: Cell::default(),
             delay_probability: simulation.choose(&[0.0, 0.0, 0.7]),
-            forgets_tickets: simulation.draw_bool(0.7),
+            forgets_offer_ids: simulation.draw_bool(0.7),
         });
         router.spawn(router.clone().follow_events());
         router
@@ -89,7 +89,7 @@ impl Router {
     pub fn start_gateway(
         self: &Rc<Self>,
         client: Client,
-        follower: Follower,
+        chain_tracker: ChainTracker,
         process: &CancellationToken,
     ) {
         let (router, token) = (self.clone(), process.child_token());
@@ -100,7 +100,7 @@ impl Router {
         }
         self.simulation.spawn(process, async move {
             client.spawn_ownership_steps();
-            let (service, _resolver) = lnquorum_gateway::start_service(client, follower).await;
+            let (service, _resolver) = lnquorum_gateway::start_service(client, chain_tracker).await;
             if router.start_count.get() == start_count {
                 router.gateway.replace(Some((Arc::new(service), token)));
             }

@@ -12,7 +12,7 @@ use lnquorum_channel::wire::{
 use lnquorum_channel::{CommitmentFormat, PartyConfig};
 use lnquorum_gateway::proto;
 use lnquorum_node::control::{ControlError, OpenRequest, OpenedChannel};
-use lnquorum_protocol::{Act, Approval};
+use lnquorum_protocol::{AdminOperation, Approval};
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tonic::{Code, Status};
@@ -166,10 +166,10 @@ impl Router {
     ) -> Result<(proto::ChannelKeys, OutPoint, proto::SignFundingRequest), Status> {
         let temporary_channel_id = ChannelId(self.simulation.get_rng().random());
         let mut negotiation = Negotiation::start(connection, temporary_channel_id);
-        let act = borsh::from_slice::<Approval>(&request.push_approval)
-            .map(|approval| approval.proposal.act);
-        let (keys, push_msat) = match act {
-            Ok(Act::Push { slot, amount_msat }) => (
+        let admin_operation = borsh::from_slice::<Approval>(&request.push_approval)
+            .map(|approval| approval.proposal.admin_operation);
+        let (keys, push_msat) = match admin_operation {
+            Ok(AdminOperation::Push { slot, amount_msat }) => (
                 self.tables.borrow().reserved_slots[&slot].clone(),
                 amount_msat,
             ),

@@ -93,7 +93,7 @@ impl Router {
                 Input::Shutdown
             }
         });
-        // The gateway withholds a close that costs over half of what we have at stake.
+        // The gateway withholds a close that costs over half of what we have at risk.
         let is_worth_fee = |_: &_| handle.view.borrow().holder_balance_msat > UNSPENDABLE_MSAT;
         let signed = result.await.ok().and_then(Result::ok).filter(is_worth_fee);
         let signed = signed.ok_or(ControlError::Pending(
@@ -175,14 +175,14 @@ impl Router {
         {
             return;
         }
-        let (tickets, mut is_routed) = (self.plan_parts(request), true);
-        for &ticket in &tickets {
+        let (offer_ids, mut is_routed) = (self.plan_parts(request), true);
+        for &offer_id in &offer_ids {
             is_routed = is_routed
-                && update_payment(Kind::AddPart(self.get_offer(ticket).build_route())).await;
+                && update_payment(Kind::AddPart(self.get_offer(offer_id).build_circuit())).await;
         }
-        for &ticket in &tickets {
+        for &offer_id in &offer_ids {
             self.set_stage(
-                ticket,
+                offer_id,
                 if is_routed {
                     OfferStage::Queued(Instant::now())
                 } else {
@@ -190,22 +190,23 @@ impl Router {
                 },
             );
         }
-        for ticket in tickets {
+        for offer_id in offer_ids {
             while !matches!(
-                self.get_offer(ticket).stage,
+                self.get_offer(offer_id).stage,
                 OfferStage::Fulfilled(_) | OfferStage::Released(_)
             ) {
                 sleep(PAYMENT_POLL_INTERVAL).await;
             }
-            if self.get_offer(ticket).stage == OfferStage::Released(Vec::new()) {
+            if self.get_offer(offer_id).stage == OfferStage::Released(Vec::new()) {
                 let is_unrouted =
-                    update_payment(Kind::RemovePart(self.get_offer(ticket).build_route())).await;
-                self.tables.borrow_mut().offers[ticket as usize].is_unrouted = is_unrouted;
+                    update_payment(Kind::RemovePart(self.get_offer(offer_id).build_circuit()))
+                        .await;
+                self.tables.borrow_mut().offers[offer_id as usize].is_unrouted = is_unrouted;
             }
         }
     }
 
-    /// Divides the amount among the peer's channels. Returns no ticket if they cannot send it.
+    /// Divides the amount among the peer's channels. Returns no offer id if they cannot send it.
     fn plan_parts(&self, request: &PayRequest) -> Vec<u64> {
         let (mut unsent_msat, mut parts) = (request.amount_msat, Vec::new());
         // The model finds an HTLC's output by its value, so two payments' parts must differ.

@@ -26,16 +26,16 @@ const MAX_WRITE_OFF_MSAT: u64 = 10_000_000;
 const REFUSED_FAILURE_DELAY: Duration = Duration::from_secs(1);
 
 /// The slot and the id of an incoming HTLC.
-pub(super) type Source = (u32, u64);
+pub(super) type IncomingHtlcId = (u32, u64);
 
 #[derive(Default)]
 pub(super) struct Tables {
     pub features: BTreeMap<PeerId, Features>,
     pub reserved_slots: BTreeMap<u32, proto::ChannelKeys>,
     pub funding_inputs: Vec<proto::WalletInput>,
-    /// By ticket. No two channels use the same one.
+    /// By offer id. No two channels use the same one.
     pub offers: Vec<Offer>,
-    pub decisions: BTreeMap<Source, Decision>,
+    pub decisions: BTreeMap<IncomingHtlcId, Decision>,
     pub invoices: BTreeMap<[u8; 32], Invoice>,
     /// The hashes of the payments that have a call in progress.
     pub running_payments: Vec<[u8; 32]>,
@@ -53,16 +53,16 @@ pub(super) struct Offer {
     pub terms: proto::AddHtlc,
     pub onion: OnionPacket,
     pub stage: OfferStage,
-    /// Whether its incoming HTLC or its payment no longer needs the ticket.
+    /// Whether its incoming HTLC or its payment no longer needs the offer id.
     pub is_unrouted: bool,
 }
 
 #[derive(Clone, PartialEq)]
 pub(super) enum OfferStage {
-    /// Its route is being recorded.
+    /// Its circuit is being recorded.
     Planned,
     Queued(Instant),
-    /// Its ticket must be cancelled.
+    /// Its offer id must be cancelled.
     Withdrawn,
     Offered,
     Fulfilled([u8; 32]),
@@ -72,9 +72,9 @@ pub(super) enum OfferStage {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Decision {
-    /// The call that routes it to this ticket has had no final answer.
+    /// The call that routes it to this offer id has had no final answer.
     Routing(u64),
-    /// It has the ticket.
+    /// It has the offer id.
     Forwarded(u64),
     /// A part of an invoice that waits for the others since this time.
     Waiting(Instant),
@@ -87,11 +87,11 @@ pub(super) struct Invoice {
     pub preimage: [u8; 32],
     pub amount_msat: u64,
     /// The waiting parts with their amounts. `None` while it is being settled, and once it is paid.
-    pub parts: Option<BTreeMap<Source, u64>>,
+    pub parts: Option<BTreeMap<IncomingHtlcId, u64>>,
 }
 
 impl Offer {
-    pub fn build_route(&self) -> proto::Route {
+    pub fn build_circuit(&self) -> proto::Route {
         proto::Route {
             slot: self.slot,
             ticket: self.terms.backing.unwrap_or_default().ticket,
@@ -102,7 +102,7 @@ impl Offer {
 }
 
 impl Router {
-    /// Returns the new offer's ticket, which it also puts into `terms`.
+    /// Returns the new offer's offer id, which it also puts into `terms`.
     pub(super) fn plan_offer(
         &self,
         slot: u32,
@@ -110,8 +110,8 @@ impl Router {
         onion: OnionPacket,
     ) -> u64 {
         let offers = &mut self.tables.borrow_mut().offers;
-        let ticket = offers.len() as u64;
-        terms.backing.get_or_insert_default().ticket = ticket;
+        let offer_id = offers.len() as u64;
+        terms.backing.get_or_insert_default().ticket = offer_id;
         offers.push(Offer {
             slot,
             terms,
@@ -119,16 +119,16 @@ impl Router {
             stage: OfferStage::Planned,
             is_unrouted: false,
         });
-        ticket
+        offer_id
     }
 
-    pub(super) fn get_offer(&self, ticket: u64) -> Offer {
-        self.tables.borrow().offers[ticket as usize].clone()
+    pub(super) fn get_offer(&self, offer_id: u64) -> Offer {
+        self.tables.borrow().offers[offer_id as usize].clone()
     }
 
     /// A fulfillment is final.
-    pub(super) fn set_stage(&self, ticket: u64, stage: OfferStage) {
-        let current = &mut self.tables.borrow_mut().offers[ticket as usize].stage;
+    pub(super) fn set_stage(&self, offer_id: u64, stage: OfferStage) {
+        let current = &mut self.tables.borrow_mut().offers[offer_id as usize].stage;
         if *current != stage && !matches!(current, OfferStage::Fulfilled(_)) {
             *current = stage;
             self.wake_channels();
@@ -136,7 +136,7 @@ impl Router {
     }
 
     /// Returns the HTLC that gets a replaced commitment of `slot` revoked.
-    pub(super) fn build_probe(&self, slot: u32) -> proto::Update {
+    pub(super) fn build_padding_htlc(&self, slot: u32) -> proto::Update {
         let terms = proto::AddHtlc {
             amount_msat: 1,
             payment_hash: b"lnquorum probe without preimage.".into(),
@@ -154,13 +154,16 @@ impl Router {
 
     /// Brings the offers of a channel to the stages that its `view` shows.
     pub(super) fn update_offers(&self, view: &proto::Channel) {
-        for (ticket, offer) in self.list_offers(view.slot) {
+        for (offer_id, offer) in self.list_offers(view.slot) {
             let htlc = (view.htlcs.iter().chain(&view.replaced_htlcs))
-                .find(|htlc| htlc.ticket == Some(ticket));
+                .find(|htlc| htlc.ticket == Some(offer_id));
             let removal = htlc
                 .and_then(|htlc| htlc.removal.as_ref())
                 .map(|removal| &removal.preimage);
-            let stored = view.preimages.iter().find(|stored| stored.ticket == ticket);
+            let stored = view
+                .preimages
+                .iter()
+                .find(|stored| stored.ticket == offer_id);
             let preimage = (removal.filter(|preimage| !preimage.is_empty()))
                 .or(stored.map(|stored| &stored.preimage));
             let stage = match (preimage, htlc, offer.stage) {
@@ -168,10 +171,10 @@ impl Router {
                 (.., OfferStage::Released(_)) => continue,
                 (_, Some(_), _) => OfferStage::Offered,
                 (.., OfferStage::Offered) => OfferStage::Released(Vec::new()),
-                _ if view.released_tickets.contains(&ticket) => OfferStage::Released(Vec::new()),
+                _ if view.released_tickets.contains(&offer_id) => OfferStage::Released(Vec::new()),
                 _ => continue,
             };
-            self.set_stage(ticket, stage);
+            self.set_stage(offer_id, stage);
         }
     }
 
@@ -203,29 +206,28 @@ impl Router {
         removals.chain(offers).map(wrap_update).collect()
     }
 
-    /// Withdraws the offer `ticket` or else all of `updates`, or delays their failures. Returns whether
+    /// Withdraws the offer `offer_id` or else all of `updates`, or delays their failures. Returns whether
     /// the next commitment differs.
     pub(super) fn refuse_updates(
         &self,
         slot: u32,
-        ticket: Option<u64>,
+        offer_id: Option<u64>,
         updates: &[proto::Update],
     ) -> bool {
         let kinds = updates.iter().filter_map(|update| update.kind.as_ref());
-        if ticket.is_none() && kinds.clone().any(|kind| matches!(kind, Kind::Fail(_))) {
+        if offer_id.is_none() && kinds.clone().any(|kind| matches!(kind, Kind::Fail(_))) {
             (self.tables.borrow_mut().failure_times)
                 .insert(slot, Instant::now() + REFUSED_FAILURE_DELAY);
             self.wake_channels();
             return true;
         }
-        let tickets = kinds.filter_map(|kind| match kind {
-            Kind::Add(add) => {
-                Some(add.backing?.ticket).filter(|own| ticket.is_none_or(|ticket| ticket == *own))
-            }
+        let offer_ids = kinds.filter_map(|kind| match kind {
+            Kind::Add(add) => Some(add.backing?.ticket)
+                .filter(|own| offer_id.is_none_or(|offer_id| offer_id == *own)),
             _ => None,
         });
-        tickets
-            .map(|ticket| self.set_stage(ticket, OfferStage::Withdrawn))
+        offer_ids
+            .map(|offer_id| self.set_stage(offer_id, OfferStage::Withdrawn))
             .count()
             > 0
     }
@@ -235,12 +237,19 @@ impl Router {
         offers.filter(|(_, offer)| offer.slot == slot).collect()
     }
 
-    fn decide(&self, source: Source, decision: Decision) {
-        self.tables.borrow_mut().decisions.insert(source, decision);
+    fn decide(&self, incoming_htlc_id: IncomingHtlcId, decision: Decision) {
+        self.tables
+            .borrow_mut()
+            .decisions
+            .insert(incoming_htlc_id, decision);
         self.wake_channels();
     }
 
-    fn add_invoice_part(self: &Rc<Self>, source: Source, htlc: &proto::Htlc) -> Decision {
+    fn add_invoice_part(
+        self: &Rc<Self>,
+        incoming_htlc_id: IncomingHtlcId,
+        htlc: &proto::Htlc,
+    ) -> Decision {
         let (tables, hash) = (
             &mut *self.tables.borrow_mut(),
             parse_bytes(&htlc.payment_hash),
@@ -259,19 +268,28 @@ impl Router {
         if total_msat > 2 * *amount_msat {
             return Decision::Fail;
         }
-        parts.insert(source, htlc.amount_msat);
+        parts.insert(incoming_htlc_id, htlc.amount_msat);
         if total_msat < *amount_msat {
             return Decision::Waiting(Instant::now());
         }
-        let sources = Vec::from_iter(open_parts.take().unwrap_or_default().into_keys());
-        (tables.decisions).extend(sources.iter().map(|source| (*source, Decision::Settling)));
-        self.spawn(self.clone().settle_payment(hash, sources));
+        let incoming_htlc_ids = Vec::from_iter(open_parts.take().unwrap_or_default().into_keys());
+        (tables.decisions).extend(
+            incoming_htlc_ids
+                .iter()
+                .map(|incoming_htlc_id| (*incoming_htlc_id, Decision::Settling)),
+        );
+        self.spawn(self.clone().settle_payment(hash, incoming_htlc_ids));
         Decision::Settling
     }
 
-    async fn settle_payment(self: Rc<Self>, hash: [u8; 32], sources: Vec<Source>) {
+    async fn settle_payment(
+        self: Rc<Self>,
+        hash: [u8; 32],
+        incoming_htlc_ids: Vec<IncomingHtlcId>,
+    ) {
         let preimage = self.tables.borrow().invoices[&hash].preimage;
-        let parts = (sources.iter()).map(|&(slot, htlc_id)| proto::PaymentPart { slot, htlc_id });
+        let parts =
+            (incoming_htlc_ids.iter()).map(|&(slot, htlc_id)| proto::PaymentPart { slot, htlc_id });
         let request = proto::SettlePaymentRequest {
             preimage: preimage.into(),
             parts: parts.collect(),
@@ -284,26 +302,34 @@ impl Router {
                 Decision::Fail
             }
         };
-        sources
+        incoming_htlc_ids
             .into_iter()
-            .for_each(|source| self.decide(source, decision));
+            .for_each(|incoming_htlc_id| self.decide(incoming_htlc_id, decision));
     }
 }
 
 impl ChannelTask {
-    /// Makes the calls that the channel's HTLCs and tickets need outside a commitment.
+    /// Makes the calls that the channel's HTLCs and offer ids need outside a commitment.
     pub async fn route_htlcs(&mut self) -> Result<(), Status> {
-        for (ticket, offer) in self.router.list_offers(self.slot) {
-            self.follow_offer(ticket, offer).await?;
+        for (offer_id, offer) in self.router.list_offers(self.slot) {
+            self.follow_offer(offer_id, offer).await?;
         }
         for htlc in list_incoming_htlcs(&self.get_view()) {
-            let source = (self.slot, htlc.id);
-            let decision = self.router.tables.borrow().decisions.get(&source).copied();
+            let incoming_htlc_id = (self.slot, htlc.id);
+            let decision = self
+                .router
+                .tables
+                .borrow()
+                .decisions
+                .get(&incoming_htlc_id)
+                .copied();
             let next = match decision {
                 None if self.handle.is_closing.get() => None,
                 None => Some(self.receive_htlc(htlc).await?),
-                Some(Decision::Routing(ticket)) => Some(self.route_htlc(htlc.id, ticket).await?),
-                Some(Decision::Forwarded(ticket)) => self.follow_forward(htlc, ticket).await?,
+                Some(Decision::Routing(offer_id)) => {
+                    Some(self.route_htlc(htlc.id, offer_id).await?)
+                }
+                Some(Decision::Forwarded(offer_id)) => self.follow_forward(htlc, offer_id).await?,
                 Some(Decision::Waiting(since)) => {
                     let is_due = since.elapsed() > PAYMENT_PART_TIMEOUT
                         || self.handle.is_closing.get()
@@ -314,12 +340,12 @@ impl ChannelTask {
                 Some(_) => None,
             };
             next.into_iter()
-                .for_each(|next| self.router.decide(source, next));
+                .for_each(|next| self.router.decide(incoming_htlc_id, next));
         }
         Ok(())
     }
 
-    async fn follow_offer(&mut self, ticket: u64, offer: Offer) -> Result<(), Status> {
+    async fn follow_offer(&mut self, offer_id: u64, offer: Offer) -> Result<(), Status> {
         let (router, view) = (self.router.clone(), self.get_view());
         let evidence = router
             .tables
@@ -327,43 +353,46 @@ impl ChannelTask {
             .close_evidence
             .get(&self.slot)
             .cloned();
-        let source = offer.terms.backing.unwrap_or_default();
-        let is_source_settled = || {
+        let backing = offer.terms.backing.unwrap_or_default();
+        let is_incoming_htlc_settled = || {
             let incoming = router
                 .list_channels()
                 .into_iter()
-                .find(|handle| handle.slot == source.source_slot);
+                .find(|handle| handle.slot == backing.source_slot);
             incoming.is_some_and(|handle| {
                 (handle.view.borrow().htlcs.iter())
-                    .all(|htlc| htlc.is_offered || htlc.id != source.source_htlc_id)
+                    .all(|htlc| htlc.is_offered || htlc.id != backing.source_htlc_id)
             })
         };
         let change = match (offer.stage, evidence) {
             (OfferStage::Queued(_) | OfferStage::Withdrawn, Some(evidence)) => {
-                router.set_stage(ticket, OfferStage::Released(evidence));
+                router.set_stage(offer_id, OfferStage::Released(evidence));
                 return Ok(());
             }
             _ if self.handle.is_closing.get() => return Ok(()),
             (OfferStage::Queued(since), _) if since.elapsed() > OFFER_TIMEOUT => {
-                router.set_stage(ticket, OfferStage::Withdrawn);
+                router.set_stage(offer_id, OfferStage::Withdrawn);
                 return Ok(());
             }
-            (OfferStage::Withdrawn, _) => Change::CancelTicket(ticket),
-            _ if !router.forgets_tickets => return Ok(()),
-            _ if offer.is_unrouted && view.released_tickets.contains(&ticket) => {
-                Change::ForgetRelease(ticket)
+            (OfferStage::Withdrawn, _) => Change::CancelTicket(offer_id),
+            _ if !router.forgets_offer_ids => return Ok(()),
+            _ if offer.is_unrouted && view.released_tickets.contains(&offer_id) => {
+                Change::ForgetRelease(offer_id)
             }
-            _ if view.preimages.iter().any(|stored| stored.ticket == ticket)
-                && is_source_settled() =>
+            _ if view
+                .preimages
+                .iter()
+                .any(|stored| stored.ticket == offer_id)
+                && is_incoming_htlc_settled() =>
             {
                 Change::ForgetPreimage(proto::Resolution {
-                    id: ticket,
+                    id: offer_id,
                     ..Default::default()
                 })
             }
             _ => return Ok(()),
         };
-        self.attempt_route_change(change).await.map(drop)
+        self.attempt_circuit_change(change).await.map(drop)
     }
 
     /// The gateway alone checks a forward's amount and expiry.
@@ -394,29 +423,29 @@ impl ChannelTask {
                 source_htlc_id: htlc.id,
             }),
         };
-        let ticket = router.plan_offer(outgoing.slot, terms, onion);
-        self.route_htlc(htlc.id, ticket).await
+        let offer_id = router.plan_offer(outgoing.slot, terms, onion);
+        self.route_htlc(htlc.id, offer_id).await
     }
 
     /// Gives the channel's other calls a turn while the gateway answers `UNAVAILABLE`.
-    async fn route_htlc(&mut self, htlc_id: u64, ticket: u64) -> Result<Decision, Status> {
+    async fn route_htlc(&mut self, htlc_id: u64, offer_id: u64) -> Result<Decision, Status> {
         let router = self.router.clone();
-        let request = self.build_route_request(Change::RouteHtlc(proto::RouteHtlc {
+        let request = self.build_circuit_request(Change::RouteHtlc(proto::RouteHtlc {
             htlc_id,
-            route: Some(router.get_offer(ticket).build_route()),
+            route: Some(router.get_offer(offer_id).build_circuit()),
         }));
         let call = call!(router, call_with_replay, update_routes, request);
         let Ok(result) = timeout(OFFER_TIMEOUT, call).await else {
-            return Ok(Decision::Routing(ticket));
+            return Ok(Decision::Routing(offer_id));
         };
         match result {
             Ok(view) => {
                 self.set_view(view);
-                router.set_stage(ticket, OfferStage::Queued(Instant::now()));
-                Ok(Decision::Forwarded(ticket))
+                router.set_stage(offer_id, OfferStage::Queued(Instant::now()));
+                Ok(Decision::Forwarded(offer_id))
             }
             Err(status) => {
-                router.set_stage(ticket, OfferStage::Withdrawn);
+                router.set_stage(offer_id, OfferStage::Withdrawn);
                 router.decide((self.slot, htlc_id), Decision::Fail);
                 match status.code() {
                     Code::Aborted => Err(status),
@@ -429,11 +458,11 @@ impl ChannelTask {
     async fn follow_forward(
         &mut self,
         htlc: &proto::Htlc,
-        ticket: u64,
+        offer_id: u64,
     ) -> Result<Option<Decision>, Status> {
         let router = self.router.clone();
         let is_due = htlc.cltv_expiry <= router.simulation.ledger.get_height() + WRITE_OFF_BLOCKS;
-        let offer = router.get_offer(ticket);
+        let offer = router.get_offer(offer_id);
         let change = match offer.stage {
             OfferStage::Fulfilled(preimage) => {
                 let request = proto::RecordPreimageRequest {
@@ -458,13 +487,13 @@ impl ChannelTask {
             }
             _ => return Ok(None),
         };
-        let is_unrouted = self.attempt_route_change(change).await?;
-        router.tables.borrow_mut().offers[ticket as usize].is_unrouted = is_unrouted;
+        let is_unrouted = self.attempt_circuit_change(change).await?;
+        router.tables.borrow_mut().offers[offer_id as usize].is_unrouted = is_unrouted;
         Ok(is_unrouted.then_some(Decision::Fail))
     }
 
     /// Returns whether `change` has taken effect. Otherwise a later pass repeats it.
-    async fn attempt_route_change(&mut self, change: Change) -> Result<bool, Status> {
+    async fn attempt_circuit_change(&mut self, change: Change) -> Result<bool, Status> {
         // A slow caller makes the call of an earlier gateway's event at a later one.
         if self
             .router
@@ -482,7 +511,7 @@ impl ChannelTask {
             self.router,
             call_once,
             update_routes,
-            self.build_route_request(change)
+            self.build_circuit_request(change)
         )
         .await
         {
@@ -518,13 +547,13 @@ impl ChannelTask {
         let fulfillment = (self.handle.view.borrow().htlcs.iter())
             .find(|htlc| !htlc.is_offered && htlc.id == htlc_id)
             .and_then(|htlc| htlc.route.zip(htlc.recorded_preimage[..].try_into().ok()));
-        if let Some((route, preimage)) = fulfillment {
-            (self.router).set_stage(route.ticket, OfferStage::Fulfilled(preimage));
+        if let Some((circuit, preimage)) = fulfillment {
+            (self.router).set_stage(circuit.ticket, OfferStage::Fulfilled(preimage));
         }
         Ok(fulfillment.is_some())
     }
 
-    fn build_route_request(&self, change: Change) -> proto::UpdateRoutesRequest {
+    fn build_circuit_request(&self, change: Change) -> proto::UpdateRoutesRequest {
         proto::UpdateRoutesRequest {
             slot: self.slot,
             changes: vec![proto::RouteChange { kind: Some(change) }],

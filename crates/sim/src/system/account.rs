@@ -77,16 +77,16 @@ impl System {
             .values()
             .filter(|channel| channel.request_id.is_some())
             .count();
-        // A pending probe of 1 msat has no output, and rounds our balance down.
-        let probe_count = (channels.values())
+        // A pending padding HTLC of 1 msat has no output, and rounds our balance down.
+        let padding_htlc_count = (channels.values())
             .filter(|channel| {
-                channel.request_id.is_some() && self.has_probe(channel.funding_outpoint)
+                channel.request_id.is_some() && self.has_padding_htlc(channel.funding_outpoint)
             })
             .count();
         let received_sat =
             peer_funded_count as u64 * PUSH_SAT + sum_paid_sat(&account.invoices_msat);
         let limits = &self.simulation.keys.cluster.manifest().settings.limits;
-        let dust_sat = probe_count as u64
+        let dust_sat = padding_htlc_count as u64
             + u64::from(account.has_small_forwards) * limits.max_dust_exposure_sat;
         received_sat as i64 - (sum_paid_sat(&account.payments_msat) + dust_sat) as i64
     }
@@ -200,9 +200,9 @@ impl System {
         Ok(())
     }
 
-    fn has_probe(&self, funding_outpoint: OutPoint) -> bool {
+    fn has_padding_htlc(&self, funding_outpoint: OutPoint) -> bool {
         let htlcs = self.get_certified_channel(funding_outpoint).htlcs;
-        (htlcs.iter()).any(|live| matches!(live.get_backing(), Some((_, Backing::Probe))))
+        (htlcs.iter()).any(|live| matches!(live.get_backing(), Some((_, Backing::PaddingHtlc))))
     }
 
     /// Returns a channel after the last step that has a quorum of votes.

@@ -335,7 +335,7 @@ impl System {
         self.send_fixed_payment(last_id).await?;
         let result = self.send_fixed_payment(hidden_id).await;
         Property::Execution.require(
-            !(is_paid && result.is_ok_and(|receipt| receipt.attempt_count > 0)),
+            !(is_paid && result.is_ok_and(|inbound_payment| inbound_payment.attempt_count > 0)),
             format_args!("payment {hidden_id} is paid twice"),
         )
     }

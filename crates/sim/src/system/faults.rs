@@ -244,8 +244,8 @@ impl System {
         for client in self.nodes.list_clients() {
             let request = StepRequest {
                 slot: PAYMENT_SLOT,
-                operations: vec![Operation::RaiseTicketFloor(0)],
-                note: Vec::new(),
+                operations: vec![Operation::RaiseOfferIdFloor(0)],
+                step_metadata: Vec::new(),
                 peer_nonce: None,
             };
             let result = timeout(Duration::ZERO, client.submit(request)).await;

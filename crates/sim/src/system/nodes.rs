@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
 use lnquorum_crypto::{IdentityKey, Point, VoterSet};
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::ChainTracker;
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_node::{NodeHandle, NodeParts, NodeRecords, PaymentStore};
 use lnquorum_protocol::{Epoch, Slot};
@@ -44,7 +44,7 @@ pub(super) struct Nodes {
     router: Option<Rc<Router>>,
     hosts: [RefCell<Host>; HOST_COUNT],
     /// The host that each peer dials, and a token that resets its connections.
-    routes: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
+    circuits: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
     watchtowers: [RefCell<Option<Process<()>>>; WATCHTOWER_COUNT],
     /// The node's key at the voters, which an amendment can replace.
     identity: RefCell<IdentityKey>,
@@ -61,7 +61,7 @@ struct Host {
     log_backup: MemoryLog,
     /// See [`Nodes::stall_log`].
     log_stall: CancellationToken,
-    /// The invoices, their receipts and the payments.
+    /// The invoices, their inbound payment records and the payments.
     payment_store: Arc<PaymentStore>,
     /// Whether a node has listed the history that this disk has.
     has_history: bool,
@@ -85,7 +85,7 @@ impl Nodes {
             router: (simulation.plan.has_gateway)
                 .then(|| Router::start(simulation, NodeKey::derive(&simulation.keys.node))),
             hosts: Default::default(),
-            routes: RefCell::default(),
+            circuits: RefCell::default(),
             watchtowers: Default::default(),
             identity: RefCell::new(simulation.keys.node.clone()),
             history_height: Cell::default(),
@@ -109,7 +109,7 @@ impl Nodes {
 
     /// Returns the host that `peer_index` dials.
     pub fn get_host(&self, peer_index: u32) -> usize {
-        self.routes.borrow()[peer_index as usize].0
+        self.circuits.borrow()[peer_index as usize].0
     }
 
     fn is_fenced(&self, host: usize) -> bool {
@@ -140,19 +140,19 @@ impl Nodes {
         }
         let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
         let log = self.build_slow_log(host);
-        let follower = simulation.start_follower(Some(LedgerHost::Node(host)), &token);
+        let chain_tracker = simulation.start_chain_tracker(Some(LedgerHost::Node(host)), &token);
         let identity = self.get_identity();
         if !self.hosts[host].borrow().has_history && self.router.is_none() {
             self.history_height.set(None);
         }
-        let ledger = Arc::new(follower.clone());
+        let ledger = Arc::new(chain_tracker.clone());
         let client = (simulation.start_client(&identity, Some(log), ledger, &token)).await?;
         let handle = match &self.router {
             Some(router) => {
-                router.start_gateway(client.clone(), follower, &token);
+                router.start_gateway(client.clone(), chain_tracker, &token);
                 None
             }
-            None => Some(self.start_node_tasks(host, client.clone(), follower, &token)),
+            None => Some(self.start_node_tasks(host, client.clone(), chain_tracker, &token)),
         };
         self.hosts[host].borrow_mut().process = Some(Process {
             handle,
@@ -166,13 +166,13 @@ impl Nodes {
         &self,
         host: usize,
         client: Client,
-        follower: Follower,
+        chain_tracker: ChainTracker,
         token: &CancellationToken,
     ) -> NodeHandle {
         let store = self.hosts[host].borrow().payment_store.clone();
         let handle = NodeHandle::start(NodeParts {
             client,
-            follower,
+            chain_tracker,
             limits: NodeLimits::default(),
             records: NodeRecords::load(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),
@@ -315,8 +315,8 @@ impl Nodes {
 
     /// Makes `peer_index` drop its connection and dial `host` from now on.
     pub fn move_peer(&self, peer_index: u32, host: usize) {
-        let route = &mut self.routes.borrow_mut()[peer_index as usize];
-        let (_, connections) = std::mem::replace(route, (host, CancellationToken::new()));
+        let circuit = &mut self.circuits.borrow_mut()[peer_index as usize];
+        let (_, connections) = std::mem::replace(circuit, (host, CancellationToken::new()));
         connections.cancel();
     }
 
@@ -330,7 +330,7 @@ impl Nodes {
         if (has_failed_over || is_abandoned) && self.router.is_none() {
             self.move_peer(peer_index, 1 - host);
         }
-        let (host, connections) = self.routes.borrow()[peer_index as usize].clone();
+        let (host, connections) = self.circuits.borrow()[peer_index as usize].clone();
         let host = self.hosts[host].borrow();
         let process = host.process.as_ref()?;
         let [(peer_end, peer_side), (node_end, node_side)] =

@@ -9,7 +9,9 @@ use bitcoin::ScriptBuf;
 use lnquorum_admin::AdminError;
 use lnquorum_admin::recovery::{Progress, Recovery, SweepOptions};
 use lnquorum_crypto::{DeviceSet, IdentityKey};
-use lnquorum_protocol::{Act, Approval, Freeze, Missing, RecoveryPlan, Refusal, Request, Response};
+use lnquorum_protocol::{
+    AdminOperation, Approval, Freeze, Missing, RecoveryPlan, Refusal, Request, Response,
+};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
@@ -76,11 +78,11 @@ impl System {
             simulation.restart_voter(voter);
         }
         let key = IdentityKey::generate(&mut *simulation.get_rng());
-        let freeze = Act::Freeze(Freeze {
+        let freeze = AdminOperation::Freeze(Freeze {
             devices,
             coordinator_key: key.public_identity(),
         });
-        let approval = Arc::new(self.approve_act(devices, freeze, 0));
+        let approval = Arc::new(self.approve_admin_operation(devices, freeze, 0));
         let submitter = self
             .start_tool(&simulation.keys.watchtower, devices)
             .await?;
@@ -117,18 +119,19 @@ impl System {
         {
             self.simulation
                 .count_event("inputs/replaced recovery plans");
-            let act = Act::Recover(RecoveryPlan {
+            let admin_operation = AdminOperation::Recover(RecoveryPlan {
                 destination: Counterparty::new(2).build_payout_script(),
                 ..plan.clone()
             });
-            let approval = Arc::new(self.approve_act(run.devices, act, 1));
+            let approval = Arc::new(self.approve_admin_operation(run.devices, admin_operation, 1));
             self.repeat_command("submit a plan", async || {
                 process.client.submit_approval(approval.clone()).await
             })
             .await?;
             run.replaced_plan = Some(Arc::unwrap_or_clone(approval));
         }
-        run.plan = Some(self.approve_act(run.devices, Act::Recover(plan), 2));
+        run.plan =
+            Some(self.approve_admin_operation(run.devices, AdminOperation::Recover(plan), 2));
         Ok(())
     }
 
@@ -192,11 +195,16 @@ impl System {
     }
 
     /// `index` orders the approvals of one second.
-    fn approve_act(&self, devices: DeviceSet, act: Act, index: u64) -> Approval {
+    fn approve_admin_operation(
+        &self,
+        devices: DeviceSet,
+        admin_operation: AdminOperation,
+        index: u64,
+    ) -> Approval {
         let expires_at_s = self.simulation.get_time_s() + APPROVAL_LIFETIME_S + index;
         self.simulation
             .get_roster_keys()
-            .approve_act_on(devices, act, expires_at_s)
+            .approve_admin_operation_on(devices, admin_operation, expires_at_s)
     }
 
     async fn start_tool(
@@ -219,8 +227,14 @@ impl System {
         process: &Process<()>,
         run: &RecoveryRun,
     ) -> Result<Recovery, AdminError> {
-        let follower = (self.simulation).start_follower(Some(LedgerHost::Recovery), &process.token);
-        Recovery::connect(process.client.clone(), follower, run.key.public_identity()).await
+        let chain_tracker =
+            (self.simulation).start_chain_tracker(Some(LedgerHost::Recovery), &process.token);
+        Recovery::connect(
+            process.client.clone(),
+            chain_tracker,
+            run.key.public_identity(),
+        )
+        .await
     }
 
     async fn repeat_command<T, E: std::fmt::Display>(

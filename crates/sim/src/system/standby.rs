@@ -299,7 +299,7 @@ impl System {
             self.nodes.start_node(host).await?;
             (0..PEER_COUNT).for_each(|peer_index| self.nodes.move_peer(peer_index, host));
             self.wait_until_idle().await?;
-            // Each forward raises the ticket floor of its outgoing channel.
+            // Each forward raises the offer id floor of its outgoing channel.
             for channel in self
                 .list_channels()
                 .into_iter()
@@ -527,7 +527,7 @@ impl System {
                     .nodes
                     .call::<PaymentReceipt>(0, Request::Pay(request.clone()))
                     .await;
-                // A crash can precede the preimage's write, and a detached standby lacks the note that has it.
+                // A crash can precede the preimage's write, and a detached standby lacks the step metadata that has it.
                 // A takeover can also leave the record of a part that was never offered.
                 let change = self.get_change(request.amount_msat - PAYMENT_MSAT, Side::Remote);
                 if (may_detach || change.is_none()) && matches!(&result, Err(ControlError::Pending(reason)) if reason.contains("is not on this node's disk")) {

@@ -9,7 +9,7 @@ use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{
-    Act, Freeze, MAX_AMENDMENTS_BYTES, Operation, RecordReader, RecoveryPlan, Refusal,
+    AdminOperation, Freeze, MAX_AMENDMENTS_BYTES, Operation, RecordReader, RecoveryPlan, Refusal,
     ReportRequest, Request, Response, Rule, Settings, VoterIndex,
 };
 use lnquorum_testkit::script::{
@@ -24,14 +24,15 @@ const DEVICES: [VoterIndex; 3] = [0, 1, 2];
 const DEPOSIT_SAT: u64 = 20_000_000;
 const FEE_SAT: u64 = 500;
 
-/// Submits `act`, approved for `lifetime_s`, to `voters`, and returns their common result.
-fn submit_act(
+/// Submits `admin_operation`, approved for `lifetime_s`, to `voters`, and returns their common result.
+fn submit_admin_operation(
     cluster: &InProcessCluster,
     voters: &[VoterIndex],
-    act: &Act,
+    admin_operation: &AdminOperation,
     lifetime_s: u64,
 ) -> Result<(), Refusal> {
-    let approval = (cluster.keys).approve_act(act.clone(), ClusterKeys::NOW_S + lifetime_s);
+    let approval = (cluster.keys)
+        .approve_admin_operation(admin_operation.clone(), ClusterKeys::NOW_S + lifetime_s);
     let (request, mut node) = (
         Request::SubmitApproval(Arc::new(approval)),
         cluster.connect_node(),
@@ -49,8 +50,9 @@ fn submit_act(
     }
 }
 
-fn assert_replaced(cluster: &InProcessCluster, act: &Act, lifetime_s: u64) {
-    let refusal = submit_act(cluster, &DEVICES, act, lifetime_s).unwrap_err();
+fn assert_replaced(cluster: &InProcessCluster, admin_operation: &AdminOperation, lifetime_s: u64) {
+    let refusal =
+        submit_admin_operation(cluster, &DEVICES, admin_operation, lifetime_s).unwrap_err();
     assert!(
         refusal.to_string().contains("the one that it replaces"),
         "{refusal}"
@@ -69,8 +71,8 @@ fn build_suspension(node: &Coordinator) -> Settings {
     }
 }
 
-fn build_freeze(seed: u8) -> Act {
-    Act::Freeze(Freeze {
+fn build_freeze(seed: u8) -> AdminOperation {
+    AdminOperation::Freeze(Freeze {
         devices: DEVICES.into_iter().collect(),
         coordinator_key: IdentityKey::from_seed(&[seed; 32]).public_identity(),
     })
@@ -112,7 +114,13 @@ fn honest_voters_close_after_a_restart_despite_an_expired_amendment() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
     open_channel(&cluster, node, 1);
-    submit_act(&cluster, &[2], &Act::Amend(build_suspension(node)), 60).unwrap();
+    submit_admin_operation(
+        &cluster,
+        &[2],
+        &AdminOperation::Amend(build_suspension(node)),
+        60,
+    )
+    .unwrap();
     advance_clocks(&cluster, 3600);
     cluster.hosts[3].lock().reboot();
 
@@ -133,7 +141,13 @@ fn starting_voter_adopts_an_expired_amendment_of_three_reporters_and_the_steps_u
     let node = &mut cluster.connect_node();
     open_channel(&cluster, node, 1);
     node.settings = build_suspension(node);
-    submit_act(&cluster, &DEVICES, &Act::Amend(node.settings.clone()), 60).unwrap();
+    submit_admin_operation(
+        &cluster,
+        &DEVICES,
+        &AdminOperation::Amend(node.settings.clone()),
+        60,
+    )
+    .unwrap();
     advance_clocks(&cluster, 3600);
     let step = node.prepare_step(1, vec![Operation::Shutdown]);
     node.targets = vec![0];
@@ -156,7 +170,7 @@ fn amendment_that_no_report_could_carry_is_refused() {
     let cluster = start_cluster();
     let mut settings = build_suspension(&cluster.connect_node());
     settings.watchtower_keys = vec![settings.node_key; MAX_AMENDMENTS_BYTES / 32];
-    let result = submit_act(&cluster, &DEVICES, &Act::Amend(settings), 60);
+    let result = submit_admin_operation(&cluster, &DEVICES, &AdminOperation::Amend(settings), 60);
     assert!(matches!(result, Err(Refusal::TooLarge { .. })));
 }
 
@@ -165,14 +179,20 @@ fn amendment_that_no_report_could_carry_is_refused() {
 fn replaced_recovery_plan_is_refused() {
     let cluster = start_cluster();
     let [old_plan, new_plan] = [1, 2].map(build_plan);
-    let [old_act, new_act] = [&old_plan, &new_plan].map(|plan| Act::Recover(plan.clone()));
-    for act in [&build_freeze(1), &old_act, &new_act, &new_act] {
-        submit_act(&cluster, &DEVICES, act, 86_400).unwrap();
+    let [old_admin_operation, new_admin_operation] =
+        [&old_plan, &new_plan].map(|plan| AdminOperation::Recover(plan.clone()));
+    for admin_operation in [
+        &build_freeze(1),
+        &old_admin_operation,
+        &new_admin_operation,
+        &new_admin_operation,
+    ] {
+        submit_admin_operation(&cluster, &DEVICES, admin_operation, 86_400).unwrap();
     }
     (cluster.hosts.iter()).for_each(|host| host.lock().reboot());
-    assert_replaced(&cluster, &old_act, 86_400);
+    assert_replaced(&cluster, &old_admin_operation, 86_400);
     // An earlier plan that the devices never got.
-    assert_replaced(&cluster, &Act::Recover(build_plan(3)), 86_399);
+    assert_replaced(&cluster, &AdminOperation::Recover(build_plan(3)), 86_399);
 
     let node = &mut cluster.connect_node();
     node.targets = DEVICES.into();
@@ -195,11 +215,15 @@ fn replaced_recovery_plan_is_refused() {
 fn replayed_recovery_plan_is_not_paid() {
     let cluster = start_cluster();
     let [old_plan, new_plan] = [1, 2].map(build_plan);
-    let old_act = Act::Recover(old_plan.clone());
-    for act in [&build_freeze(1), &old_act, &Act::Recover(new_plan)] {
-        submit_act(&cluster, &DEVICES, act, 86_400).unwrap();
+    let old_admin_operation = AdminOperation::Recover(old_plan.clone());
+    for admin_operation in [
+        &build_freeze(1),
+        &old_admin_operation,
+        &AdminOperation::Recover(new_plan),
+    ] {
+        submit_admin_operation(&cluster, &DEVICES, admin_operation, 86_400).unwrap();
     }
-    let replay = submit_act(&cluster, &DEVICES, &old_act, 86_400);
+    let replay = submit_admin_operation(&cluster, &DEVICES, &old_admin_operation, 86_400);
     let node = &mut cluster.connect_node();
     (node.targets, node.recovery_plan) = (DEVICES.into(), Some(old_plan.clone()));
     let purpose = Purpose::Drain(old_plan.destination.clone());
@@ -218,13 +242,14 @@ fn replayed_recovery_plan_is_not_paid() {
 #[test]
 fn replaced_freeze_and_its_plan_are_refused_until_they_are_approved_again() {
     let cluster = start_cluster();
-    let (old_freeze, plan) = (build_freeze(1), Act::Recover(build_plan(1)));
-    for (act, lifetime_s) in [(&old_freeze, 100), (&plan, 100), (&build_freeze(2), 200)] {
-        submit_act(&cluster, &DEVICES, act, lifetime_s).unwrap();
+    let (old_freeze, plan) = (build_freeze(1), AdminOperation::Recover(build_plan(1)));
+    for (admin_operation, lifetime_s) in [(&old_freeze, 100), (&plan, 100), (&build_freeze(2), 200)]
+    {
+        submit_admin_operation(&cluster, &DEVICES, admin_operation, lifetime_s).unwrap();
     }
-    for act in [&plan, &old_freeze] {
-        assert_replaced(&cluster, act, 100);
-        submit_act(&cluster, &DEVICES, act, 300).unwrap();
+    for admin_operation in [&plan, &old_freeze] {
+        assert_replaced(&cluster, admin_operation, 100);
+        submit_admin_operation(&cluster, &DEVICES, admin_operation, 300).unwrap();
     }
 }
 
@@ -260,7 +285,7 @@ fn frozen_device_reports_its_channels_despite_an_unreadable_archived_state() {
         node.call(0, request.clone()),
         Some(Response::Refused(_))
     ));
-    submit_act(&cluster, &DEVICES, &build_freeze(1), 60).unwrap();
+    submit_admin_operation(&cluster, &DEVICES, &build_freeze(1), 60).unwrap();
     let Some(Response::Report(report)) = node.call(0, request) else {
         panic!("device 0 sent no report")
     };
@@ -292,14 +317,18 @@ fn fund_push_channel(hold_delay_s: u64) -> (Option<Rule>, bool) {
     };
     let state = node.reserve_slot(1).unwrap();
     let mut opening = channel.peer.build_opening(&state, terms, fund).unwrap();
-    let push = Act::Push {
+    let push = AdminOperation::Push {
         slot: 1,
         amount_msat: opening.push_msat,
     };
-    opening.push_approval = Some(cluster.keys.approve_act(push, ClusterKeys::NOW_S + 60));
+    opening.push_approval = Some(
+        cluster
+            .keys
+            .approve_admin_operation(push, ClusterKeys::NOW_S + 60),
+    );
     (node.submit(1, vec![Operation::Open(Box::new(opening))])).unwrap();
     advance_clocks(&cluster, hold_delay_s);
-    let error = channel.hold_local(node, Vec::new()).err();
+    let error = channel.store_local_commitment(node, Vec::new()).err();
 
     advance_clocks(&cluster, 60);
     let request = build_spend(Purpose::Funding(vec![1]), input);

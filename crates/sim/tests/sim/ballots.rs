@@ -5,9 +5,9 @@ use std::sync::Arc;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{
-    Act, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId, Evidence,
-    Freeze, InvalidRequest, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule,
-    RuleSet, SlotReport, Update, Vote, VoterIndex,
+    AdminOperation, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId,
+    Evidence, Freeze, InvalidRequest, Missing, Operation, RecoveryPlan, Refusal, Request, Response,
+    Rule, RuleSet, SlotReport, Update, Vote, VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::Ledger;
@@ -112,9 +112,9 @@ impl Fixture {
 
     fn freeze_devices(&mut self, devices: [VoterIndex; 3]) -> Coordinator {
         let key = IdentityKey::from_seed(&[9 + devices[0]; 32]);
-        self.submit_act(
+        self.submit_admin_operation(
             devices,
-            Act::Freeze(Freeze {
+            AdminOperation::Freeze(Freeze {
                 devices: devices.into_iter().collect(),
                 coordinator_key: key.public_identity(),
             }),
@@ -158,9 +158,9 @@ impl Fixture {
         proposal: &BallotProposal,
     ) -> Arc<CloseCertificate> {
         let commitment = proposal.validate(&self.node.cluster).unwrap().commitment;
-        self.submit_act(
+        self.submit_admin_operation(
             devices,
-            Act::Recover(RecoveryPlan {
+            AdminOperation::Recover(RecoveryPlan {
                 devices: devices.into_iter().collect(),
                 destination: self.channel.peer.build_payout_script(),
                 commitments: vec![commitment.compute_id()],
@@ -172,10 +172,17 @@ impl Fixture {
         })
     }
 
-    fn submit_act(&mut self, devices: [VoterIndex; 3], act: Act) {
+    fn submit_admin_operation(
+        &mut self,
+        devices: [VoterIndex; 3],
+        admin_operation: AdminOperation,
+    ) {
         let expires_at_s = ClusterKeys::NOW_S + 3600 + u64::from(devices[0]);
-        let approval =
-            (self.cluster.keys).approve_act_on(devices.into_iter().collect(), act, expires_at_s);
+        let approval = (self.cluster.keys).approve_admin_operation_on(
+            devices.into_iter().collect(),
+            admin_operation,
+            expires_at_s,
+        );
         for device in devices {
             let response =
                 (self.node).call(device, Request::SubmitApproval(Arc::new(approval.clone())));
@@ -309,7 +316,7 @@ fn merged_step_binds_no_voter_if_it_is_invalid_or_its_sibling_is_certified() {
             .step
             .operations
             .clone();
-        if let Operation::HoldLocal { signatures, .. } = &mut operations[0] {
+        if let Operation::StoreLocalCommitment { signatures, .. } = &mut operations[0] {
             Arc::make_mut(signatures).partial_signature.0[31] ^= u8::from(!has_valid_signature);
         }
         let (step, _) = fixture.prepare_step(operations);
@@ -687,7 +694,7 @@ fn start_upgraded_cluster() -> Fixture {
     let node = &mut fixture.node;
     node.colluders.clear();
     node.targets = (0..7).collect();
-    let operations = vec![Operation::RaiseTicketFloor(0)];
+    let operations = vec![Operation::RaiseOfferIdFloor(0)];
     let mut step = node.prepare_step_under(SLOT, operations, RuleSet::Format5);
     step.statements = Arc::new(forge_stored_votes(&fixture.cluster, &step).to_vec());
     let votes = node.collect_votes(&step);
@@ -716,7 +723,7 @@ fn upgraded_cluster_signs_no_uncertified_version_after_one_step() {
     fixture.node.targets = (0..7).collect();
     (fixture
         .node
-        .submit(SLOT, vec![Operation::RaiseTicketFloor(0)]))
+        .submit(SLOT, vec![Operation::RaiseOfferIdFloor(0)]))
     .unwrap();
     let on_new_state = build_unvoted_version(&mut fixture);
 

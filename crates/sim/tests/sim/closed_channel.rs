@@ -5,8 +5,8 @@ use std::sync::Arc;
 use lnquorum_channel::{Claim, compute_payment_hash};
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Backing, Evidence, Limits, Missing, Operation, PAYMENT_SLOT, Payment, Refusal, Route,
-    Rule, Update,
+    AdminOperation, Backing, Evidence, Limits, Missing, Operation, PAYMENT_SLOT, Payment,
+    PaymentCircuit, Refusal, Rule, Update,
 };
 use lnquorum_testkit::ledger::{Behavior, LaggingLedger};
 use lnquorum_testkit::script::{
@@ -147,7 +147,7 @@ fn forward_is_not_failed_back_while_the_lookup_of_its_channel_fails() {
 fn replaced_payment_approval_stays_used_and_voids_no_other() {
     let (cluster, mut node, _) = start_cluster();
     let approve_payment = |hash_byte, fee_limit_msat, lifetime_s| {
-        let act = Act::Pay(Payment {
+        let admin_operation = AdminOperation::Pay(Payment {
             payment_hash: [hash_byte; 32],
             amount_msat: AMOUNT_MSAT,
             fee_limit_msat,
@@ -155,7 +155,7 @@ fn replaced_payment_approval_stays_used_and_voids_no_other() {
         Box::new(
             cluster
                 .keys
-                .approve_act(act, ClusterKeys::NOW_S + lifetime_s),
+                .approve_admin_operation(admin_operation, ClusterKeys::NOW_S + lifetime_s),
         )
     };
     let approvals = [(0, 60_u64), (1, 60), (0, 61)]
@@ -194,11 +194,11 @@ fn payment_that_was_claimed_on_the_ledger_keeps_its_approval_used() {
     let approval = Box::new(
         cluster
             .keys
-            .approve_act(Act::Pay(payment), ClusterKeys::NOW_S + 60),
+            .approve_admin_operation(AdminOperation::Pay(payment), ClusterKeys::NOW_S + 60),
     );
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: channel.slot,
-        ticket: 0,
+        offer_id: 0,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: EXPIRY,
     };
@@ -207,7 +207,7 @@ fn payment_that_was_claimed_on_the_ledger_keeps_its_approval_used() {
         Operation::AddPayment(approval),
         Operation::RoutePayment {
             payment_hash,
-            route,
+            circuit,
         },
     ];
     node.submit(PAYMENT_SLOT, operations).unwrap();
@@ -223,7 +223,7 @@ fn payment_that_was_claimed_on_the_ledger_keeps_its_approval_used() {
             PAYMENT_SLOT,
             vec![Operation::UnroutePayment {
                 payment_hash,
-                route,
+                circuit,
             }],
         )
         .map(drop)

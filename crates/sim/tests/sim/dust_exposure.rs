@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bitcoin::FeeRate;
 use lnquorum_protocol::{
-    Backing, LocalUpdate, Missing, Operation, PROBE_PAYMENT_HASH, Route, Rule, RuleSet, Source,
-    Update, run_sign_checks,
+    Backing, IncomingHtlcId, LocalUpdate, Missing, Operation, PADDING_HTLC_PAYMENT_HASH,
+    PaymentCircuit, Rule, RuleSet, Update, run_sign_checks,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add,
@@ -19,11 +19,11 @@ use crate::offer_statements::start_cluster;
 const AMOUNT_MSAT: u64 = 999_000;
 
 /// Opens slot 1 with 26 incoming HTLCs, of which only HTLC 0 has an output, and routes the first
-/// `route_count` to the same channel.
-fn open_with_routes(
+/// `circuit_count` to the same channel.
+fn open_with_circuits(
     cluster: &InProcessCluster,
     node: &mut Coordinator,
-    route_count: u64,
+    circuit_count: u64,
 ) -> ScriptedChannel {
     let mut terms = ChannelOptions::default().with_zero_fee();
     (terms.config.dust_limit_sat, terms.config.htlc_minimum_msat) = (1_000, AMOUNT_MSAT);
@@ -39,49 +39,49 @@ fn open_with_routes(
         )
     });
     channel.receive_updates(node, additions.collect()).unwrap();
-    node.submit(1, (0..route_count).map(build_route).collect())
+    node.submit(1, (0..circuit_count).map(build_circuit).collect())
         .unwrap();
     channel
 }
 
-fn build_route(htlc_id: u64) -> Operation {
-    let route = Route {
+fn build_circuit(htlc_id: u64) -> Operation {
+    let circuit = PaymentCircuit {
         slot: 1,
-        ticket: htlc_id,
+        offer_id: htlc_id,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: 300,
     };
-    Operation::RouteHtlc { htlc_id, route }
+    Operation::RouteHtlc { htlc_id, circuit }
 }
 
 fn build_forward(htlc_id: u64) -> LocalUpdate {
-    let backing = Backing::Forward(Source { slot: 1, htlc_id });
+    let backing = Backing::Forward(IncomingHtlcId { slot: 1, htlc_id });
     build_add(htlc_id, AMOUNT_MSAT, 300, (htlc_id, backing))
 }
 
-fn build_probe(ticket: u64) -> LocalUpdate {
+fn build_padding_htlc(offer_id: u64) -> LocalUpdate {
     Update::Add {
         amount_msat: AMOUNT_MSAT,
-        payment_hash: PROBE_PAYMENT_HASH,
+        payment_hash: PADDING_HTLC_PAYMENT_HASH,
         cltv_expiry: 300,
-        funding: (ticket, Backing::Probe),
+        funding: (offer_id, Backing::PaddingHtlc),
     }
 }
 
 #[test]
-fn routes_offers_replaced_offers_and_two_probes_share_the_limit() {
+fn circuits_offers_replaced_offers_and_two_padding_htlcs_share_the_limit() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
-    let mut channel = open_with_routes(&cluster, node, 23);
+    let mut channel = open_with_circuits(&cluster, node, 23);
     channel.sign_remote(node, vec![build_forward(0)]).unwrap();
     let replacement = Operation::SignRemote {
         number: 2,
-        updates: vec![build_probe(100), build_probe(101)],
+        updates: vec![build_padding_htlc(100), build_padding_htlc(101)],
         dropped_htlc_ids: vec![0],
     };
     node.submit(1, vec![replacement]).unwrap();
     channel.send_signatures(node).unwrap();
-    let error = node.submit(1, vec![build_route(23)]).unwrap_err();
+    let error = node.submit(1, vec![build_circuit(23)]).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::DustExposure));
 }
 
@@ -89,7 +89,7 @@ fn routes_offers_replaced_offers_and_two_probes_share_the_limit() {
 fn channel_of_format_4_above_the_limit_advances() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
-    let mut channel = open_with_routes(&cluster, node, 24);
+    let mut channel = open_with_circuits(&cluster, node, 24);
     let operation = channel.build_sign_remote(node, vec![build_forward(0)]);
     let mut step = node.prepare_step_under(1, vec![operation.unwrap()], RuleSet::Format4);
     assert!(node.collect_votes(&step).votes.is_empty());
@@ -103,7 +103,7 @@ fn channel_of_format_4_above_the_limit_advances() {
 
     let replacement = Operation::SignRemote {
         number: 2,
-        updates: vec![build_probe(100)],
+        updates: vec![build_padding_htlc(100)],
         dropped_htlc_ids: vec![0],
     };
     node.submit(1, vec![replacement]).unwrap();
@@ -125,9 +125,9 @@ fn unclaimable_forwards_of_a_replaced_version_count_against_the_limit() {
     let unrouted = node.certified[&1].clone();
     let build_operation = |htlc_id| Operation::RouteHtlc {
         htlc_id,
-        route: Route {
+        circuit: PaymentCircuit {
             slot: 2,
-            ticket: htlc_id,
+            offer_id: htlc_id,
             amount_msat,
             cltv_expiry: 300,
         },
@@ -150,14 +150,14 @@ fn unclaimable_forwards_of_a_replaced_version_count_against_the_limit() {
     incoming.settle(node).unwrap();
 
     node.submit(1, vec![build_operation(5)]).unwrap();
-    let backing = Backing::Forward(Source {
+    let backing = Backing::Forward(IncomingHtlcId {
         slot: 1,
         htlc_id: 5,
     });
     let result = outgoing.sign_remote(node, vec![build_add(5, amount_msat, 300, (5, backing))]);
     assert_eq!(result.unwrap_err().get_rule(), Some(Rule::DustExposure));
 
-    // A device whose state lacks the routes must ask for a later one.
+    // A device whose state lacks the circuits must ask for a later one.
     node.certified.insert(1, unrouted);
     let result = node.with_validation_context(&cluster.ledger, ClusterKeys::NOW_S, |context| {
         run_sign_checks(&node.get_state(2).unwrap(), context, |_| Ok(()))

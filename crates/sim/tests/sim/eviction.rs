@@ -1,7 +1,7 @@
 //! A voter that keeps idle states only on its disk answers like one that has them in memory.
 
 use lnquorum_protocol::{
-    RecordKey, ReportRequest, Request, Response, Source, StateSource, Update, Voter,
+    IncomingHtlcId, RecordKey, ReportRequest, Request, Response, StateSource, Update, Voter,
 };
 use lnquorum_testkit::script::{DiskReader, InProcessCluster, build_add, build_preimage};
 
@@ -107,7 +107,7 @@ fn recorded_preimage_prevents_eviction_only_until_its_htlc_ends() {
     let [_, mut settled] = [1, 2].map(|slot| {
         let mut channel = open_channel(&cluster, node, slot);
         (channel.receive_updates(node, vec![build_add(0, 2_000_000, 400, ())])).unwrap();
-        let parts = vec![Source { slot, htlc_id }];
+        let parts = vec![IncomingHtlcId { slot, htlc_id }];
         let response = node.call(0, Request::RecordPaymentPreimage { preimage, parts });
         assert_eq!(response, Some(Response::Recorded));
         channel

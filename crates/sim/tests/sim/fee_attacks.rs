@@ -60,7 +60,7 @@ mod mutations {
     // Requests and statements.
     define_searches! {
         budget_id_without_step: replay_statements;
-        budget_of_any_route: reuse_budget_for_second_route;
+        budget_of_any_circuit: reuse_budget_for_second_circuit;
         budget_with_many_outputs: name_many_outputs;
         budget_without_exclusion: request_bound_output;
         budget_ignores_pending_requests: request_output_concurrently;
@@ -94,7 +94,7 @@ mod mutations {
     define_searches! {
         no_close_record: reuse_output_of_unconfirmed_close;
         budget_read_without_close: reuse_output_of_unconfirmed_close;
-        budget_read_below_quorum: hide_source_from_fast_voters;
+        budget_read_below_quorum: hide_incoming_channel_from_fast_voters;
         no_pending_admission: hide_admission;
         unverified_admission: spend_unadmitted_request;
         unadmitted_budget_pays: spend_unadmitted_request;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lnquorum_channel::{CommitmentFormat::Anchors, Side};
 use lnquorum_protocol::{
-    Certificate, Operation, Route, Rule, SlotState, StateSource, StoredRecord, StoredStep, Update,
-    Vote, VoteRecord,
+    Certificate, Operation, PaymentCircuit, Rule, SlotState, StateSource, StoredRecord, StoredStep,
+    Update, Vote, VoteRecord,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError,
@@ -38,14 +38,17 @@ fn build_fee<F>(feerate_per_kw: u32) -> Vec<Update<F>> {
     vec![Update::Fee { feerate_per_kw }]
 }
 
-fn build_route(amount_msat: u64) -> Operation {
-    let route = Route {
+fn build_circuit(amount_msat: u64) -> Operation {
+    let circuit = PaymentCircuit {
         slot: 2,
-        ticket: 0,
+        offer_id: 0,
         amount_msat,
         cltv_expiry: 300,
     };
-    Operation::RouteHtlc { htlc_id: 0, route }
+    Operation::RouteHtlc {
+        htlc_id: 0,
+        circuit,
+    }
 }
 
 #[track_caller]
@@ -96,11 +99,14 @@ fn peer_htlcs_cannot_take_our_commitment_below_the_relay_fee() {
         .map(|id| build_add(id, 3_000_000, 400, ()))
         .collect();
     updates.push(build_add(332, 2_340_000, 400, ()));
-    assert_refused(channel.hold_local(&mut node, updates), Rule::Feerate);
+    assert_refused(
+        channel.store_local_commitment(&mut node, updates),
+        Rule::Feerate,
+    );
 }
 
 #[test]
-fn route_needs_a_balance_that_covers_the_fee_of_revoked_commitments() {
+fn circuit_needs_a_balance_that_covers_the_fee_of_revoked_commitments() {
     // The cost is 775,060 sat, and `max_dust_exposure_sat` is 25,000.
     for (amount_msat, is_allowed) in [(249_940_000, true), (249_941_000, false)] {
         let (_cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
@@ -116,7 +122,7 @@ fn route_needs_a_balance_that_covers_the_fee_of_revoked_commitments() {
             borsh::from_slice::<SlotState>(&borsh::to_vec(&*state).unwrap()).unwrap(),
             *state
         );
-        let result = node.submit(SLOT, vec![build_route(amount_msat)]);
+        let result = node.submit(SLOT, vec![build_circuit(amount_msat)]);
         if is_allowed {
             result.unwrap();
         } else {
@@ -135,9 +141,9 @@ fn trimmed_htlcs_of_revoked_commitments_count_like_the_fee() {
     channel
         .receive_updates(&mut node, vec![build_add(200, 990_000_000, 400, ())])
         .unwrap();
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: 2,
-        ticket: 0,
+        offer_id: 0,
         amount_msat: 1,
         cltv_expiry: 300,
     };
@@ -146,7 +152,7 @@ fn trimmed_htlcs_of_revoked_commitments_count_like_the_fee() {
             SLOT,
             vec![Operation::RouteHtlc {
                 htlc_id: 200,
-                route,
+                circuit,
             }],
         ),
         Rule::FeeExposure,
@@ -154,14 +160,16 @@ fn trimmed_htlcs_of_revoked_commitments_count_like_the_fee() {
 }
 
 #[test]
-fn early_route_does_not_escape_the_fee_of_the_next_commitment() {
+fn early_circuit_does_not_escape_the_fee_of_the_next_commitment() {
     let (_cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
-    channel.hold_local(&mut node, build_fee(800_000)).unwrap();
+    channel
+        .store_local_commitment(&mut node, build_fee(800_000))
+        .unwrap();
     channel.revoke_local(&mut node).unwrap();
     let mut updates = build_fee(253);
     updates.push(build_add(0, 900_000_000, 400, ()));
-    channel.hold_local(&mut node, updates).unwrap();
-    node.submit(SLOT, vec![build_route(900_000_000)]).unwrap();
+    channel.store_local_commitment(&mut node, updates).unwrap();
+    node.submit(SLOT, vec![build_circuit(900_000_000)]).unwrap();
     assert_refused(
         channel.sign_remote(&mut node, Vec::new()),
         Rule::FeeExposure,
@@ -174,7 +182,7 @@ fn only_the_peer_fee_update_follows_shutdown() {
     node.submit(SLOT, vec![Operation::Shutdown]).unwrap();
     let addition = vec![build_add(0, 1_000_000, 400, ())];
     assert_refused(
-        channel.hold_local(&mut node, addition),
+        channel.store_local_commitment(&mut node, addition),
         Rule::CommitmentOrder,
     );
     channel
@@ -195,7 +203,7 @@ fn prepare_step_of_format_2() -> (InProcessCluster, Coordinator, PreparedStep) {
     let (cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
     let mut updates = build_fee(25_000);
     updates.push(build_add(0, 100_000_000, 400, ()));
-    channel.hold_local(&mut node, updates).unwrap();
+    channel.store_local_commitment(&mut node, updates).unwrap();
     channel.revoke_local(&mut node).unwrap();
     let operation = channel.build_sign_remote(&node, Vec::new()).unwrap();
     let mut step = node.prepare_step(SLOT, vec![operation]);

@@ -3,8 +3,8 @@
 use lnquorum_channel::{Claim, ClosingProposal, ClosingVariant, Side, attach_funding_signature};
 use lnquorum_crypto::JobSignature;
 use lnquorum_protocol::{
-    Backing, Closing, Evidence, Operation, Route, Rule, SignatureProof, SigningTarget, Slot,
-    Source, Update,
+    Backing, Closing, Evidence, IncomingHtlcId, Operation, PaymentCircuit, Rule, SignatureProof,
+    SigningTarget, Slot, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptedChannel, build_add,
@@ -24,7 +24,7 @@ pub fn open_channel(
     channel
 }
 
-/// Commits payment `id` on both channels, as HTLC `id` and ticket `id`.
+/// Commits payment `id` on both channels, as HTLC `id` and offer id `id`.
 pub fn forward_payment(
     node: &mut Coordinator,
     incoming: &mut ScriptedChannel,
@@ -34,18 +34,21 @@ pub fn forward_payment(
     incoming
         .receive_updates(node, vec![build_add(id, AMOUNT_MSAT, 400, ())])
         .unwrap();
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: outgoing.slot,
-        ticket: id,
+        offer_id: id,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: 300,
     };
     node.submit(
         incoming.slot,
-        vec![Operation::RouteHtlc { htlc_id: id, route }],
+        vec![Operation::RouteHtlc {
+            htlc_id: id,
+            circuit,
+        }],
     )
     .unwrap();
-    let backing = Backing::Forward(Source {
+    let backing = Backing::Forward(IncomingHtlcId {
         slot: incoming.slot,
         htlc_id: id,
     });
@@ -140,7 +143,7 @@ fn run_life_cycle(shape: (u8, u8, u8)) {
     node.submit(
         2,
         vec![Operation::ForgetPreimage {
-            ticket: 0,
+            offer_id: 0,
             evidence: Evidence::Certified,
         }],
     )
@@ -168,7 +171,7 @@ fn run_life_cycle(shape: (u8, u8, u8)) {
         .send_updates(node, vec![Update::Fail { htlc_id: 1 }])
         .unwrap();
     incoming
-        .hold_local(
+        .store_local_commitment(
             node,
             vec![Update::Fee {
                 feerate_per_kw: 1_000,

@@ -136,7 +136,7 @@ define_searches! {
     no_fencing: SYSTEM_SEEDS, "violation of P4";
     peer_feerate_limit: SYSTEM_SEEDS, "violation of P4";
     no_payment_history: SYSTEM_SEEDS, "violation of Balance: we hold";
-    no_invoice_receipts: SYSTEM_SEEDS, "settled a paid invoice";
+    no_invoice_inbound_payments: SYSTEM_SEEDS, "settled a paid invoice";
     no_step_size_limit: SYSTEM_SEEDS, "does not pass as a frame";
     no_approval_order: SYSTEM_SEEDS, "violation of Convergence: the recovery has not ended";
     lookup_error_stales_view: SYSTEM_SEEDS, "violation of Balance";
@@ -148,7 +148,7 @@ define_searches! {
 
 // Losses that take blocks, fees, a lagging view or concurrent requests.
 define_searches! {
-    no_route_deadline: HOSTILE_SEEDS, "the worst-case total";
+    no_circuit_deadline: HOSTILE_SEEDS, "the worst-case total";
     tip_age: HOSTILE_SEEDS, "the worst-case total";
     node_pays_fees: HOSTILE_SEEDS, "an excessive fee";
     no_older_anchor: HOSTILE_SEEDS, "the worst-case total";

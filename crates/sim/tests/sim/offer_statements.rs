@@ -9,8 +9,8 @@ use k256::{FieldBytes, Scalar};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::{
-    Act, Backing, Limits, Operation, Refusal, Request, Response, Route, Rule, SignatureProof,
-    SlotState, Source,
+    AdminOperation, Backing, IncomingHtlcId, Limits, Operation, PaymentCircuit, Refusal, Request,
+    Response, Rule, SignatureProof, SlotState,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::Behavior;
@@ -101,14 +101,21 @@ fn offer_amount(
 ) -> ScriptedChannel {
     let [mut incoming, outgoing] = [1, 2].map(|slot| open_channel(cluster, node, slot));
     (incoming.receive_updates(node, vec![build_add(0, amount_msat, 400, ())])).unwrap();
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: 2,
-        ticket: 0,
+        offer_id: 0,
         amount_msat,
         cltv_expiry: 300,
     };
-    (node.submit(1, vec![Operation::RouteHtlc { htlc_id: 0, route }])).unwrap();
-    let backing = Backing::Forward(Source {
+    (node.submit(
+        1,
+        vec![Operation::RouteHtlc {
+            htlc_id: 0,
+            circuit,
+        }],
+    ))
+    .unwrap();
+    let backing = Backing::Forward(IncomingHtlcId {
         slot: 1,
         htlc_id: 0,
     });
@@ -145,8 +152,10 @@ fn assert_refused(
 fn suspend_htlcs(cluster: &InProcessCluster, node: &mut Coordinator) {
     let mut settings = node.settings.clone();
     (settings.version, settings.suspended) = (1, true);
-    let approval =
-        Arc::new((cluster.keys).approve_act(Act::Amend(settings), ClusterKeys::NOW_S + 60));
+    let approval = Arc::new(
+        (cluster.keys)
+            .approve_admin_operation(AdminOperation::Amend(settings), ClusterKeys::NOW_S + 60),
+    );
     for voter in 0..7 {
         node.call(voter, Request::SubmitApproval(approval.clone()));
     }
@@ -238,7 +247,7 @@ fn pending_commitment_keeps_the_sign_checks_of_its_format() {
         let node = &mut cluster.connect_node();
         let mut channel = offer_forward(&cluster, node);
         reboot_from_format(&cluster, node, format);
-        (node.submit(2, vec![Operation::RaiseTicketFloor(0)])).unwrap();
+        (node.submit(2, vec![Operation::RaiseOfferIdFloor(0)])).unwrap();
         cluster.hosts.iter().for_each(|host| host.lock().reboot());
         node.relay_reports();
         cluster.ledger.set_behavior(Behavior {

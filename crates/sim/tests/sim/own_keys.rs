@@ -46,14 +46,14 @@ fn build_nonce() -> PublicNonce {
     Counterparty::new(0).generate_nonce().unwrap()
 }
 
-/// Builds a `HoldLocal` without valid signatures, which no voter checks in a certified state.
+/// Builds a `StoreLocalCommitment` without valid signatures, which no voter checks in a certified state.
 fn build_hold(number: u64) -> Operation {
     let signatures = Arc::new(PeerSignatures {
         partial_signature: PartialSignature([0; 32]),
         nonce: build_nonce(),
         htlc_signatures: Vec::new(),
     });
-    Operation::HoldLocal {
+    Operation::StoreLocalCommitment {
         number,
         updates: Vec::new(),
         signatures,

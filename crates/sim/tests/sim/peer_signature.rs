@@ -16,8 +16,8 @@ fn repeated_step_with_an_invalid_peer_signature_gets_only_the_witnesses_votes() 
     let mut channel = open_channel(&cluster, &mut node, 1);
     let updates = vec![build_add(0, 1_000_000, 1000, ())];
     let mut hold = channel.build_hold(&node, updates).unwrap();
-    let Operation::HoldLocal { signatures, .. } = &mut hold else {
-        panic!("expected HoldLocal, got {hold:?}");
+    let Operation::StoreLocalCommitment { signatures, .. } = &mut hold else {
+        panic!("expected StoreLocalCommitment, got {hold:?}");
     };
     Arc::make_mut(signatures).htlc_signatures[0].0[63] ^= 1;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::{
-    Attested, Backing, ChargeSubject, CreditReport, Evidence, Limits, Operation, Request, Response,
-    Route, Rule, Source, Ticket, Update, VoterIndex, build_return_preimage,
+    Attested, Backing, ChargeSubject, CreditReport, Evidence, IncomingHtlcId, Limits, OfferId,
+    Operation, PaymentCircuit, Request, Response, Rule, Update, VoterIndex, build_return_preimage,
 };
 use lnquorum_testkit::ledger::LaggingLedger;
 use lnquorum_testkit::script::{
@@ -30,8 +30,8 @@ struct Testbed {
     incoming: ScriptedChannel,
 }
 
-fn build_part_preimage(ticket: Ticket) -> [u8; 32] {
-    build_return_preimage(1, ticket, &[7; 16])
+fn build_part_preimage(offer_id: OfferId) -> [u8; 32] {
+    build_return_preimage(1, offer_id, &[7; 16])
 }
 
 fn build_add<F>(preimage: [u8; 32], amount_msat: u64, funding: F) -> Vec<Update<F>> {
@@ -62,16 +62,16 @@ impl Testbed {
         }
     }
 
-    /// Offers a part as HTLC `ticket`, and reveals `preimage` to the peer at once.
+    /// Offers a part as HTLC `offer_id`, and reveals `preimage` to the peer at once.
     fn pay_part(
         &mut self,
-        ticket: Ticket,
+        offer_id: OfferId,
         preimage: [u8; 32],
         amount_msat: u64,
     ) -> Result<(), ScriptError> {
-        let add = build_add(preimage, amount_msat, (ticket, Backing::DailyLimit));
+        let add = build_add(preimage, amount_msat, (offer_id, Backing::DailyLimit));
         self.outgoing.send_updates(&mut self.node, add)?;
-        let htlc_id = ticket;
+        let htlc_id = offer_id;
         (self.outgoing).receive_updates(&mut self.node, vec![Update::Fulfill { htlc_id, preimage }])
     }
 
@@ -86,7 +86,7 @@ impl Testbed {
         self.incoming.send_updates(&mut self.node, updates).unwrap();
     }
 
-    /// Pays the whole limit with ticket 0.
+    /// Pays the whole limit with offer id 0.
     fn start_after_first_part() -> Self {
         let mut testbed = Self::start();
         (testbed.pay_part(0, build_part_preimage(0), LIMIT_MSAT)).unwrap();
@@ -94,8 +94,8 @@ impl Testbed {
     }
 
     #[track_caller]
-    fn assert_part_refused(&mut self, ticket: Ticket, amount_msat: u64) {
-        let result = self.pay_part(ticket, build_part_preimage(ticket), amount_msat);
+    fn assert_part_refused(&mut self, offer_id: OfferId, amount_msat: u64) {
+        let result = self.pay_part(offer_id, build_part_preimage(offer_id), amount_msat);
         let error = result.expect_err("the node has spent more than the daily limit");
         assert_eq!(error.get_rule(), Some(Rule::DailyLimit), "{error}");
     }
@@ -111,11 +111,11 @@ impl Testbed {
         }
     }
 
-    /// Returns the colluder's report that the part of ticket 0 has returned whole.
+    /// Returns the colluder's report that the part of offer id 0 has returned whole.
     fn forge_report(&self) -> Arc<Attested<CreditReport>> {
         let subject = ChargeSubject::Payment {
             slot: 1,
-            ticket: 0,
+            offer_id: 0,
             payment_hash: compute_payment_hash(&build_part_preimage(0)),
         };
         let report = CreditReport([((subject, LIMIT_MSAT), LIMIT_MSAT)].into());
@@ -127,7 +127,7 @@ impl Testbed {
         let (node, channel, htlc_id) = (&mut self.node, &mut self.incoming, 0);
         (channel.sign_remote(node, vec![Update::Fulfill { htlc_id, preimage }])).unwrap();
         channel.store_remote_secret(node).unwrap();
-        channel.hold_local(node, Vec::new()).unwrap();
+        channel.store_local_commitment(node, Vec::new()).unwrap();
         let operations = vec![node.build_revocation(channel.slot).unwrap()];
         node.targets = vec![1, 3];
         let step = node.prepare_step(channel.slot, operations);
@@ -145,10 +145,13 @@ impl Testbed {
 #[test]
 fn returned_parts_are_charged_only_their_fees() {
     let mut testbed = Testbed::start();
-    for ticket in 0..5 {
-        let (preimage, amount_msat) = (build_part_preimage(ticket), LIMIT_MSAT - ticket * FEE_MSAT);
-        testbed.pay_part(ticket, preimage, amount_msat).unwrap();
-        testbed.receive_return(ticket, preimage, amount_msat - FEE_MSAT);
+    for offer_id in 0..5 {
+        let (preimage, amount_msat) = (
+            build_part_preimage(offer_id),
+            LIMIT_MSAT - offer_id * FEE_MSAT,
+        );
+        testbed.pay_part(offer_id, preimage, amount_msat).unwrap();
+        testbed.receive_return(offer_id, preimage, amount_msat - FEE_MSAT);
     }
     testbed.assert_part_refused(5, LIMIT_MSAT - 5 * FEE_MSAT + 1);
 }
@@ -186,15 +189,15 @@ fn return_that_backs_a_forward_is_no_credit() {
     let mut testbed = Testbed::start_after_first_part();
     let (preimage, htlc_id) = (build_part_preimage(0), 0);
     testbed.receive_htlc(preimage, LIMIT_MSAT);
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: 1,
-        ticket: 9,
+        offer_id: 9,
         amount_msat: LIMIT_MSAT,
         cltv_expiry: EXPIRY - 100,
     };
     (testbed
         .node
-        .submit(2, vec![Operation::RouteHtlc { htlc_id, route }]))
+        .submit(2, vec![Operation::RouteHtlc { htlc_id, circuit }]))
     .unwrap();
     let updates = vec![Update::Fulfill { htlc_id, preimage }];
     (testbed.incoming.send_updates(&mut testbed.node, updates)).unwrap();
@@ -202,10 +205,10 @@ fn return_that_backs_a_forward_is_no_credit() {
 }
 
 /// Uses one incoming HTLC for a paid forward and as a return. Its channel closes 3 blocks ahead of the ledger
-/// of device 0, so the other voters drop the preimage, which is the evidence for the removal of the route.
+/// of device 0, so the other voters drop the preimage, which is the evidence for the removal of the circuit.
 fn assert_unrouted_forward_is_no_credit(unroutes_in_last_step: bool) {
     let mut testbed = Testbed::start_after_first_part();
-    let (preimage, htlc_id, ticket) = (build_part_preimage(0), 0, 1);
+    let (preimage, htlc_id, offer_id) = (build_part_preimage(0), 0, 1);
     let closing = testbed.incoming.peer.commitments.last().unwrap().clone();
     testbed.receive_htlc(preimage, LIMIT_MSAT);
     let Testbed {
@@ -214,18 +217,21 @@ fn assert_unrouted_forward_is_no_credit(unroutes_in_last_step: bool) {
         outgoing,
         incoming,
     } = &mut testbed;
-    let route = Route {
+    let circuit = PaymentCircuit {
         slot: 1,
-        ticket,
+        offer_id,
         amount_msat: LIMIT_MSAT,
         cltv_expiry: EXPIRY - 100,
     };
-    (node.submit(2, vec![Operation::RouteHtlc { htlc_id, route }])).unwrap();
+    (node.submit(2, vec![Operation::RouteHtlc { htlc_id, circuit }])).unwrap();
     let add = Update::Add {
-        amount_msat: route.amount_msat,
+        amount_msat: circuit.amount_msat,
         payment_hash: compute_payment_hash(&preimage),
-        cltv_expiry: route.cltv_expiry,
-        funding: (ticket, Backing::Forward(Source { slot: 2, htlc_id })),
+        cltv_expiry: circuit.cltv_expiry,
+        funding: (
+            offer_id,
+            Backing::Forward(IncomingHtlcId { slot: 2, htlc_id }),
+        ),
     };
     outgoing.send_updates(node, vec![add]).unwrap();
     let fulfill = Update::Fulfill {
@@ -241,11 +247,11 @@ fn assert_unrouted_forward_is_no_credit(unroutes_in_last_step: bool) {
     let evidence = Evidence::Ledger {
         per_commitment_point: closing.content.per_commitment_point,
     };
-    (node.submit(1, vec![Operation::ForgetPreimage { ticket, evidence }])).unwrap();
+    (node.submit(1, vec![Operation::ForgetPreimage { offer_id, evidence }])).unwrap();
 
     (incoming.sign_remote(node, vec![Update::Fulfill { htlc_id, preimage }])).unwrap();
     incoming.store_remote_secret(node).unwrap();
-    incoming.hold_local(node, Vec::new()).unwrap();
+    incoming.store_local_commitment(node, Vec::new()).unwrap();
     let evidence = Evidence::Certified;
     let mut operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
     let revocation = node.build_revocation(2).unwrap();
@@ -257,12 +263,12 @@ fn assert_unrouted_forward_is_no_credit(unroutes_in_last_step: bool) {
 }
 
 #[test]
-fn paid_forward_whose_route_is_removed_is_no_credit() {
+fn paid_forward_whose_circuit_is_removed_is_no_credit() {
     assert_unrouted_forward_is_no_credit(false);
 }
 
 #[test]
-fn paid_forward_whose_route_is_removed_by_its_last_step_is_no_credit() {
+fn paid_forward_whose_circuit_is_removed_by_its_last_step_is_no_credit() {
     assert_unrouted_forward_is_no_credit(true);
 }
 

@@ -6,8 +6,8 @@ use bitcoin::OutPoint;
 use lnquorum_channel::{Claim, Side};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    Act, Epoch, Freeze, Operation, PAYMENT_SLOT, Payment, ProposalEpoch, Refusal, Request,
-    Response, Rule, Settings,
+    AdminOperation, Epoch, Freeze, Operation, PAYMENT_SLOT, Payment, ProposalEpoch, Refusal,
+    Request, Response, Rule, Settings,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
@@ -46,8 +46,8 @@ fn decision_of_an_earlier_roster_releases_no_lock() {
     let point = commitment.content.per_commitment_point;
 
     let mut operations = channel.build_merged_step(node, false, Vec::new()).unwrap();
-    let Operation::HoldLocal { signatures, .. } = &mut operations[0] else {
-        panic!("expected HoldLocal, got {:?}", operations[0]);
+    let Operation::StoreLocalCommitment { signatures, .. } = &mut operations[0] else {
+        panic!("expected StoreLocalCommitment, got {:?}", operations[0]);
     };
     *signatures = commitment.signatures.clone();
     let mut invalid_step = node.prepare_step(SLOT, operations);
@@ -86,14 +86,16 @@ fn decision_of_an_earlier_roster_releases_no_lock() {
 }
 
 #[test]
-fn approval_of_an_earlier_roster_counts_only_for_a_recorded_act() {
+fn approval_of_an_earlier_roster_counts_only_for_a_recorded_admin_operation() {
     let keys = ClusterKeys::generate((3, 5, 2), build_test_limits(), 1).unwrap();
     let mut cluster = InProcessCluster::start(keys.clone());
     let node = &mut cluster.connect_node();
-    let approve_with_old_keys = |act| keys.approve_act(act, ClusterKeys::NOW_S + 60);
-    let build_request = |act| Request::SubmitApproval(Arc::new(approve_with_old_keys(act)));
+    let approve_with_old_keys =
+        |admin_operation| keys.approve_admin_operation(admin_operation, ClusterKeys::NOW_S + 60);
+    let build_request =
+        |admin_operation| Request::SubmitApproval(Arc::new(approve_with_old_keys(admin_operation)));
     let [recorded, unrecorded] = [1, 2].map(|version| {
-        build_request(Act::Amend(Settings {
+        build_request(AdminOperation::Amend(Settings {
             version,
             ..node.settings.clone()
         }))
@@ -109,7 +111,7 @@ fn approval_of_an_earlier_roster_counts_only_for_a_recorded_act() {
     assert_eq!(cluster.hosts[0].lock().core.get_settings().version, 1);
     assert_eq!(node.call(0, recorded), Some(Response::Recorded));
 
-    let freeze = Act::Freeze(Freeze {
+    let freeze = AdminOperation::Freeze(Freeze {
         devices: (0..3).collect(),
         coordinator_key: keys.node.public_identity(),
     });
@@ -122,7 +124,7 @@ fn approval_of_an_earlier_roster_counts_only_for_a_recorded_act() {
     }
 
     node.reserve_slot(PAYMENT_SLOT).unwrap();
-    let payment = approve_with_old_keys(Act::Pay(Payment {
+    let payment = approve_with_old_keys(AdminOperation::Pay(Payment {
         payment_hash: [1; 32],
         amount_msat: 1_000,
         fee_limit_msat: 0,
@@ -134,7 +136,7 @@ fn approval_of_an_earlier_roster_counts_only_for_a_recorded_act() {
     let state = node.reserve_slot(SLOT).unwrap();
     let mut opening =
         (Counterparty::new(0).build_opening(&state, terms, |_| OutPoint::null())).unwrap();
-    opening.push_approval = Some(approve_with_old_keys(Act::Push {
+    opening.push_approval = Some(approve_with_old_keys(AdminOperation::Push {
         slot: SLOT,
         amount_msat: terms.push_msat,
     }));

@@ -8,7 +8,8 @@ use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{
-    Act, Backing, Limits, Operation, Request, Route, Rule, Settings, Source, Update,
+    AdminOperation, Backing, IncomingHtlcId, Limits, Operation, PaymentCircuit, Request, Rule,
+    Settings, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
@@ -33,15 +34,19 @@ pub fn amend_limits(
         ..node.settings.clone()
     };
     change_limits(&mut settings.limits);
-    let act = Act::Amend(settings.clone());
-    let approval = Arc::new(cluster.keys.approve_act(act, ClusterKeys::NOW_S + 60));
+    let admin_operation = AdminOperation::Amend(settings.clone());
+    let approval = Arc::new(
+        cluster
+            .keys
+            .approve_admin_operation(admin_operation, ClusterKeys::NOW_S + 60),
+    );
     for voter in node.list_honest_targets() {
         node.call(voter, Request::SubmitApproval(approval.clone()));
     }
     [node.settings.clone(), settings]
 }
 
-/// Forwards `amount_msat` after an amendment. `versions` are those of the route, of a later step
+/// Forwards `amount_msat` after an amendment. `versions` are those of the circuit, of a later step
 /// of the incoming channel, and of the offer.
 fn forward_payment(
     change_limits: fn(&mut Limits),
@@ -57,17 +62,17 @@ fn forward_payment(
     let mut outgoing = open_channel(&cluster, node, 2);
     (incoming.receive_updates(node, vec![build_add(0, amount_msat, 400, ())])).unwrap();
     let settings = amend_limits(&cluster, node, change_limits);
-    let (htlc_id, route) = (
+    let (htlc_id, circuit) = (
         0,
-        Route {
+        PaymentCircuit {
             slot: 2,
-            ticket: 0,
+            offer_id: 0,
             amount_msat,
             cltv_expiry: 300,
         },
     );
     let operations = [
-        Operation::RouteHtlc { htlc_id, route },
+        Operation::RouteHtlc { htlc_id, circuit },
         Operation::ForgetRelease(0),
     ];
     for (operation, version) in operations.into_iter().zip(versions) {
@@ -75,7 +80,7 @@ fn forward_payment(
         node.submit(1, vec![operation]).unwrap();
     }
     node.settings = settings[versions[2]].clone();
-    let backing = Backing::Forward(Source { slot: 1, htlc_id });
+    let backing = Backing::Forward(IncomingHtlcId { slot: 1, htlc_id });
     outgoing.send_updates(node, vec![build_add(0, amount_msat, 300, (0, backing))])
 }
 
@@ -98,7 +103,7 @@ fn forward_is_signed_only_if_both_channels_name_the_tightened_limits() {
 }
 
 #[test]
-fn later_step_does_not_validate_a_route_of_an_older_version() {
+fn later_step_does_not_validate_a_circuit_of_an_older_version() {
     let error = forward_payment(forbid_dust, DUST_MSAT, [0, 1, 1]).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::SettingsVersion));
 }
@@ -117,18 +122,25 @@ fn pending_commitment_of_format_4_keeps_the_dust_limit_for_each_direction() {
         let mut channels = [open_channel(&cluster, node, 1), outgoing];
         for (slot, channel) in (1..).zip(&mut channels) {
             (channel.receive_updates(node, vec![build_add(0, TRIMMED_MSAT, 400, ())])).unwrap();
-            let route = Route {
+            let circuit = PaymentCircuit {
                 slot: 3 - slot,
-                ticket: 0,
+                offer_id: 0,
                 amount_msat: TRIMMED_MSAT,
                 cltv_expiry: 300,
             };
-            (node.submit(slot, vec![Operation::RouteHtlc { htlc_id: 0, route }])).unwrap();
+            (node.submit(
+                slot,
+                vec![Operation::RouteHtlc {
+                    htlc_id: 0,
+                    circuit,
+                }],
+            ))
+            .unwrap();
         }
         let [_, current_settings] = amend_limits(&cluster, node, |limits| {
             limits.max_dust_exposure_sat = TRIMMED_MSAT / 1000
         });
-        let backing = Backing::Forward(Source {
+        let backing = Backing::Forward(IncomingHtlcId {
             slot: 1,
             htlc_id: 0,
         });
@@ -136,7 +148,7 @@ fn pending_commitment_of_format_4_keeps_the_dust_limit_for_each_direction() {
         channels[1].send_updates(node, offer).unwrap_err();
         node.settings = current_settings;
         for slot in [1, 2] {
-            (node.submit(slot, vec![Operation::RaiseTicketFloor(0)])).unwrap();
+            (node.submit(slot, vec![Operation::RaiseOfferIdFloor(0)])).unwrap();
         }
         reboot_from_format(&cluster, node, format);
         let refusal = channels[1].send_signatures(node).err();
@@ -267,7 +279,7 @@ fn older_version_reserves_no_slot_above_the_current_limit() {
 }
 
 #[test]
-fn probes_fit_a_dust_limit_below_two_minimal_htlcs() {
+fn padding_htlcs_fit_a_dust_limit_below_two_minimal_htlcs() {
     for (limit_sat, max_count) in [(998, 0), (1_997, 1), (1_998, 2)] {
         let cluster = start_cluster();
         let node = &mut cluster.connect_node();
@@ -279,19 +291,19 @@ fn probes_fit_a_dust_limit_below_two_minimal_htlcs() {
         let [_, settings] = amend_limits(&cluster, node, |limits| {
             limits.max_dust_exposure_sat = limit_sat
         });
-        for ticket in 0..2 {
-            let probe = Update::Add {
+        for offer_id in 0..2 {
+            let padding_htlc = Update::Add {
                 amount_msat: 999_000,
-                payment_hash: lnquorum_protocol::PROBE_PAYMENT_HASH,
+                payment_hash: lnquorum_protocol::PADDING_HTLC_PAYMENT_HASH,
                 cltv_expiry: 300,
-                funding: (ticket, Backing::Probe),
+                funding: (offer_id, Backing::PaddingHtlc),
             };
-            let result = channel.send_updates(node, vec![probe]);
-            let expected = (ticket >= max_count).then_some(Some(Rule::DustExposure));
+            let result = channel.send_updates(node, vec![padding_htlc]);
+            let expected = (offer_id >= max_count).then_some(Some(Rule::DustExposure));
             assert_eq!(result.err().map(|error| error.get_rule()), expected);
         }
         let state = node.get_state(1).unwrap();
-        let count = (settings.limits).compute_max_probe_count(state.get_channel().unwrap());
+        let count = (settings.limits).compute_max_padding_htlc_count(state.get_channel().unwrap());
         assert_eq!(count as u64, max_count);
     }
 }

@@ -15,7 +15,7 @@ const SLOT: Slot = 1;
 fn hold_commitment(cluster: &InProcessCluster, node: &mut Coordinator) -> ScriptedChannel {
     let mut channel = open_channel(cluster, node, SLOT);
     let feerate_per_kw = 600;
-    (channel.hold_local(node, vec![Update::Fee { feerate_per_kw }])).unwrap();
+    (channel.store_local_commitment(node, vec![Update::Fee { feerate_per_kw }])).unwrap();
     channel
 }
 

@@ -7,7 +7,8 @@ use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
 use lnquorum_protocol::{
-    Backing, BallotProposal, Evidence, Missing, Operation, Refusal, Route, Source, Update,
+    Backing, BallotProposal, Evidence, IncomingHtlcId, Missing, Operation, PaymentCircuit, Refusal,
+    Update,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
@@ -22,7 +23,7 @@ const AMOUNT_SAT: u64 = 100_000;
 const EXPIRIES: [u32; 3] = [340, 300, 300];
 
 #[test]
-fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
+fn circuit_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
     let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
     let cluster = InProcessCluster::start(keys);
     let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
@@ -31,14 +32,14 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
     for (htlc_id, cltv_expiry) in (0..).zip(EXPIRIES) {
         let addition = build_add(0, amount_msat, 400, ());
         incoming.receive_updates(node, vec![addition]).unwrap();
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot: 2,
-            ticket: htlc_id,
+            offer_id: htlc_id,
             amount_msat,
             cltv_expiry,
         };
-        (node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])).unwrap();
-        let backing = Backing::Forward(Source { slot: 1, htlc_id });
+        (node.submit(1, vec![Operation::RouteHtlc { htlc_id, circuit }])).unwrap();
+        let backing = Backing::Forward(IncomingHtlcId { slot: 1, htlc_id });
         let offer = build_add(0, amount_msat, cltv_expiry, (htlc_id, backing));
         outgoing.send_updates(node, vec![offer]).unwrap();
     }
@@ -94,7 +95,7 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
             };
             let operations = vec![
                 Operation::UnrouteHtlc { htlc_id, evidence },
-                Operation::BarRoutes { htlc_id },
+                Operation::BarCircuits { htlc_id },
             ];
             node.submit(1, operations).is_ok()
         });
@@ -109,14 +110,14 @@ fn offer_two_forwards(cluster: &InProcessCluster, node: &mut Coordinator) -> Scr
     for (htlc_id, cltv_expiry) in (0..2).zip(EXPIRIES) {
         let addition = build_add(0, amount_msat, 400, ());
         incoming.receive_updates(node, vec![addition]).unwrap();
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot: 2,
-            ticket: htlc_id,
+            offer_id: htlc_id,
             amount_msat,
             cltv_expiry,
         };
-        (node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])).unwrap();
-        let backing = Backing::Forward(Source { slot: 1, htlc_id });
+        (node.submit(1, vec![Operation::RouteHtlc { htlc_id, circuit }])).unwrap();
+        let backing = Backing::Forward(IncomingHtlcId { slot: 1, htlc_id });
         let offers = vec![build_add(0, amount_msat, cltv_expiry, (htlc_id, backing))];
         if htlc_id == 0 {
             outgoing.send_updates(node, offers).unwrap();
@@ -127,14 +128,14 @@ fn offer_two_forwards(cluster: &InProcessCluster, node: &mut Coordinator) -> Scr
     outgoing
 }
 
-fn remove_route(
+fn remove_circuit(
     node: &mut Coordinator,
     htlc_id: u64,
     evidence: Evidence,
 ) -> Result<(), ScriptError> {
     let operations = vec![
         Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::BarRoutes { htlc_id },
+        Operation::BarCircuits { htlc_id },
     ];
     node.submit(1, operations).map(drop)
 }
@@ -148,7 +149,7 @@ fn assert_delayed(result: Result<(), ScriptError>) {
 }
 
 #[test]
-fn route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
+fn circuit_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
     let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
     let cluster = InProcessCluster::start(keys);
     let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
@@ -159,14 +160,14 @@ fn route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
     };
     ledger.mine_transactions(&[commitment]).unwrap();
     ledger.mine(3);
-    remove_route(node, 1, evidence).expect("the route of the absent forward stays");
-    assert_delayed(remove_route(node, 0, evidence));
+    remove_circuit(node, 1, evidence).expect("the route of the absent forward stays");
+    assert_delayed(remove_circuit(node, 0, evidence));
 }
 
 /// The voters' pending version has only the first forward. The ballot's version has the same txid,
 /// and only the second.
 #[test]
-fn route_of_a_forward_that_only_the_version_of_a_ballot_has_stays() {
+fn circuit_of_a_forward_that_only_the_version_of_a_ballot_has_stays() {
     let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
     let cluster = InProcessCluster::start(keys);
     let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
@@ -200,5 +201,5 @@ fn route_of_a_forward_that_only_the_version_of_a_ballot_has_stays() {
     let evidence = Evidence::Ledger {
         per_commitment_point: certificate.commitment.content.per_commitment_point,
     };
-    assert_delayed(remove_route(node, 1, evidence));
+    assert_delayed(remove_circuit(node, 1, evidence));
 }

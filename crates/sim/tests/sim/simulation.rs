@@ -103,10 +103,10 @@ fn wrong_term_during_a_reconnection_fails_no_channel() {
     assert_eq!(run_seed_without_scenarios(13528).violation, None);
 }
 
-/// In these seeds, a claim misses a block near its deadline. Its stake is a certified route, a
-/// pending route and a revoked balance, respectively.
+/// In these seeds, a claim misses a block near its deadline. Its value at risk is a certified circuit, a
+/// pending circuit and a revoked balance, respectively.
 #[test]
-fn fee_bound_counts_routes_and_revoked_balances() {
+fn fee_bound_counts_circuits_and_revoked_balances() {
     for seed in [18923, 51339, 91262] {
         assert_eq!(
             run_seed_without_scenarios(seed).violation,

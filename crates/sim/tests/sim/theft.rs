@@ -16,7 +16,7 @@ fn revoke_and_sign_one_commitment(cluster: &InProcessCluster) -> Result<u64, Scr
     node.colluders
         .push(Arc::new(cluster.keys.create_colluder(4)?));
     let mut channel = open_channel(cluster, node, 1);
-    channel.hold_local(node, vec![build_add(0, 1_000_000, 400, ())])?;
+    channel.store_local_commitment(node, vec![build_add(0, 1_000_000, 400, ())])?;
     let state = node.get_state(1)?;
     let commitment = state.get_local_commitment(0).unwrap();
     let point = commitment.content.per_commitment_point;

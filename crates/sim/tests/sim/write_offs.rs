@@ -1,8 +1,8 @@
 //! When voters let a forward be failed back that the peer can still claim.
 
 use lnquorum_protocol::{
-    AllowanceUpdate, Charge, ChargeSubject, Evidence, Limits, Operation, Route, Rule, Source,
-    Update,
+    AllowanceUpdate, Charge, ChargeSubject, Evidence, IncomingHtlcId, Limits, Operation,
+    PaymentCircuit, Rule, Update,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
@@ -35,7 +35,7 @@ fn start_forwards(small_forward_sat: u64) -> (InProcessCluster, Coordinator, Scr
 
 fn add_charge(node: &mut Coordinator, htlc_id: u64, amount_msat: u64, validity_s: u64) {
     let charge = Charge {
-        subject: ChargeSubject::WriteOff(Source { slot: 1, htlc_id }),
+        subject: ChargeSubject::WriteOff(IncomingHtlcId { slot: 1, htlc_id }),
         amount_msat,
         valid_until_s: ClusterKeys::NOW_S + validity_s,
     };
@@ -52,7 +52,7 @@ fn build_unroute(htlc_id: u64) -> Operation {
 }
 
 fn write_off_forward(node: &mut Coordinator, htlc_id: u64) -> Result<(), ScriptError> {
-    let operations = vec![build_unroute(htlc_id), Operation::BarRoutes { htlc_id }];
+    let operations = vec![build_unroute(htlc_id), Operation::BarCircuits { htlc_id }];
     node.submit(1, operations).map(drop)
 }
 
@@ -95,11 +95,11 @@ fn older_version_keeps_no_write_off_limit() {
 fn older_version_keeps_no_confirmation_depth() {
     let (cluster, mut node, mut incoming) = start_forwards(0);
     let outgoing = open_channel(&cluster, &mut node, 3);
-    let (htlc_id, route) = (
+    let (htlc_id, circuit) = (
         2,
-        Route {
+        PaymentCircuit {
             slot: 3,
-            ticket: 0,
+            offer_id: 0,
             amount_msat: AMOUNT_MSAT,
             cltv_expiry: 350,
         },
@@ -107,7 +107,7 @@ fn older_version_keeps_no_confirmation_depth() {
     incoming
         .receive_updates(&mut node, vec![build_add(htlc_id, AMOUNT_MSAT, 400, ())])
         .unwrap();
-    node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])
+    node.submit(1, vec![Operation::RouteHtlc { htlc_id, circuit }])
         .unwrap();
     amend_limits(&cluster, &mut node, |limits| limits.confirmation_depth = 6);
     let signed = &outgoing.peer.commitments[0];
@@ -120,7 +120,7 @@ fn older_version_keeps_no_confirmation_depth() {
     };
     let operations = vec![
         Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::BarRoutes { htlc_id },
+        Operation::BarCircuits { htlc_id },
     ];
     let results = [4, 1].map(|block_count| {
         cluster.ledger.mine(block_count);

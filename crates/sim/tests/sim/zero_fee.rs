@@ -8,7 +8,7 @@ use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, RemoteBalance, SpendRequest,
     WalletInput,
 };
-use lnquorum_protocol::{Evidence, Limits, Operation, Refusal, Route, Rule, Slot, Update};
+use lnquorum_protocol::{Evidence, Limits, Operation, PaymentCircuit, Refusal, Rule, Slot, Update};
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
@@ -61,7 +61,7 @@ fn default_limits_refuse_keyed_anchors_too_many_htlcs_and_update_fee() {
     assert_eq!(find_broken_rule(result), Some(Rule::Feerate));
 }
 
-/// HTLC 0 is on the confirmed commitment. The routes of HTLCs 1 and 2 are unused, and only the first
+/// HTLC 0 is on the confirmed commitment. The circuits of HTLCs 1 and 2 are unused, and only the first
 /// has the amount of HTLC 0. Without a push the commitment has no balance of its owner.
 #[test]
 fn false_point_releases_no_forward_that_may_have_an_output() {
@@ -89,13 +89,13 @@ fn false_point_releases_no_forward_that_may_have_an_output() {
             incoming
                 .receive_updates(node, vec![build_add(htlc_id, amount_msat, 400, ())])
                 .unwrap();
-            let route = Route {
+            let circuit = PaymentCircuit {
                 slot: 2,
-                ticket: htlc_id,
+                offer_id: htlc_id,
                 amount_msat,
                 cltv_expiry: 300,
             };
-            node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])
+            node.submit(1, vec![Operation::RouteHtlc { htlc_id, circuit }])
                 .unwrap();
         }
         let signed = outgoing.peer.commitments.last().unwrap().clone();
@@ -116,7 +116,7 @@ fn false_point_releases_no_forward_that_may_have_an_output() {
                 1,
                 vec![
                     Operation::UnrouteHtlc { htlc_id, evidence },
-                    Operation::BarRoutes { htlc_id },
+                    Operation::BarCircuits { htlc_id },
                 ],
             )
         };

@@ -7,7 +7,7 @@ use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Loo
 
 use super::Ledger;
 
-/// The blocks of `ledger` up to `tip_height`. A follower reports such a view as fresh.
+/// The blocks of `ledger` up to `tip_height`. A chain tracker reports such a view as fresh.
 pub struct LaggingLedger {
     /// The ledger with all blocks.
     pub ledger: Ledger,

@@ -1,7 +1,7 @@
 //! The product's client against bitcoind's options, versions and less common replies.
 
 use bitcoin::{FeeRate, OutPoint};
-use lnquorum_ledger::{Follower, FollowerConfig, LedgerView, RpcClient, error_code};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, LedgerView, RpcClient, error_code};
 
 use super::tests::{build_spend, create_funded_ledger, get_first_outpoint};
 use super::{
@@ -144,8 +144,8 @@ async fn core_28_is_refused_with_the_reason_until_it_is_upgraded() {
     };
     let (_server, rpc, ledger, _) = start_ledger(behavior).await;
     ledger.set_policy(MempoolPolicy::Core29);
-    let follower = Follower::start(rpc, FollowerConfig::default());
-    let error = follower
+    let chain_tracker = ChainTracker::start(rpc, ChainTrackerConfig::default());
+    let error = chain_tracker
         .wait_for_progress(|_| true)
         .await
         .unwrap_err()
@@ -154,10 +154,10 @@ async fn core_28_is_refused_with_the_reason_until_it_is_upgraded() {
         error.contains("Core 28.1") && error.contains("ephemeral dust"),
         "{error}"
     );
-    assert_eq!(follower.get_height(), None);
+    assert_eq!(chain_tracker.get_height(), None);
     ledger.set_behavior(Behavior::default());
-    follower.wait_until_synced().await;
-    assert_eq!(follower.get_height(), Some(ledger.get_height()));
+    chain_tracker.wait_until_synced().await;
+    assert_eq!(chain_tracker.get_height(), Some(ledger.get_height()));
 }
 
 #[tokio::test]

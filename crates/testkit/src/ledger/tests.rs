@@ -1,10 +1,12 @@
-//! The ledger's rules, and the chain follower against the ledger's server.
+//! The ledger's rules, and the chain chain tracker against the ledger's server.
 
 use bitcoin::{
     Amount, FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Weight, Witness,
     absolute::LockTime, key::Secp256k1, transaction::Version,
 };
-use lnquorum_ledger::{Follower, FollowerConfig, LedgerView, RpcClient, RpcConfig, RpcError};
+use lnquorum_ledger::{
+    ChainTracker, ChainTrackerConfig, LedgerView, RpcClient, RpcConfig, RpcError,
+};
 
 use super::{Ledger, LedgerClient, LedgerServer, Rejection, ServerOptions, faucet};
 
@@ -48,21 +50,21 @@ pub(super) fn create_funded_ledger() -> (Ledger, OutPoint) {
     (ledger, outpoint)
 }
 
-async fn start_follower(
+async fn start_chain_tracker(
     ledger: &Ledger,
     wallet_script: Option<ScriptBuf>,
-) -> (LedgerServer, Follower) {
+) -> (LedgerServer, ChainTracker) {
     let server = LedgerServer::start(ledger.clone(), ServerOptions::default())
         .await
         .unwrap();
     let rpc = RpcClient::new(server.get_rpc_config()).unwrap();
     (
         server,
-        Follower::start(
+        ChainTracker::start(
             rpc,
-            FollowerConfig {
+            ChainTrackerConfig {
                 wallet_scripts: Vec::from_iter(wallet_script),
-                ..FollowerConfig::default()
+                ..ChainTrackerConfig::default()
             },
         ),
     )
@@ -189,7 +191,7 @@ fn a_child_pays_for_a_parent_below_the_minimum_feerate() {
 #[tokio::test]
 async fn blocks_are_valid_and_respect_the_weight_limit() {
     let ledger = Ledger::new();
-    let (server, _follower) = start_follower(&ledger, None).await;
+    let (server, _chain_tracker) = start_chain_tracker(&ledger, None).await;
     let client = LedgerClient::new(server.get_rpc_config()).unwrap();
     let first_height = ledger.get_height() + 1;
     assert_eq!(
@@ -235,7 +237,7 @@ async fn requests_need_the_credentials() {
 }
 
 #[tokio::test]
-async fn the_follower_finds_outpoints_that_were_spent_before_it_watched_them() {
+async fn the_chain_tracker_finds_outpoints_that_were_spent_before_it_watched_them() {
     let (ledger, outpoint) = create_funded_ledger();
     let mut chain = vec![build_spend(outpoint, 99_000)];
     for index in 0..3 {
@@ -250,27 +252,34 @@ async fn the_follower_finds_outpoints_that_were_spent_before_it_watched_them() {
     }
     let unspent_outpoint = ledger.fund(&[build_output(5_000)]).unwrap()[0];
     ledger.mine(3);
-    let (_server, follower) = start_follower(&ledger, None).await;
-    follower.wait_until_synced().await;
-    assert_eq!(follower.get_spend(&outpoint).into_found(), None);
-    follower.watch_outpoint(outpoint);
-    follower.watch_outpoint(unspent_outpoint);
-    follower.wait_until_synced().await;
+    let (_server, chain_tracker) = start_chain_tracker(&ledger, None).await;
+    chain_tracker.wait_until_synced().await;
+    assert_eq!(chain_tracker.get_spend(&outpoint).into_found(), None);
+    chain_tracker.watch_outpoint(outpoint);
+    chain_tracker.watch_outpoint(unspent_outpoint);
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
-        follower
+        chain_tracker
             .get_unspent_output(&unspent_outpoint)
             .into_found()
             .unwrap()
             .depth,
         3
     );
-    assert_eq!(follower.get_unspent_output(&outpoint).into_found(), None);
     assert_eq!(
-        follower.get_spend(&outpoint).into_found().unwrap().depth,
+        chain_tracker.get_unspent_output(&outpoint).into_found(),
+        None
+    );
+    assert_eq!(
+        chain_tracker
+            .get_spend(&outpoint)
+            .into_found()
+            .unwrap()
+            .depth,
         11
     );
     assert_eq!(
-        *follower
+        *chain_tracker
             .get_spend(&get_first_outpoint(&chain[1]))
             .into_found()
             .unwrap()
@@ -278,17 +287,17 @@ async fn the_follower_finds_outpoints_that_were_spent_before_it_watched_them() {
         chain[2]
     );
     assert_eq!(
-        follower
+        chain_tracker
             .get_spend(&get_first_outpoint(&chain[2]))
             .into_found(),
         None
     );
-    assert_eq!(follower.list_spent_outpoints(), [outpoint]);
-    follower.unwatch_outpoint(&outpoint);
+    assert_eq!(chain_tracker.list_spent_outpoints(), [outpoint]);
+    chain_tracker.unwatch_outpoint(&outpoint);
     ledger.mine(1);
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
-        follower
+        chain_tracker
             .get_spend(&get_first_outpoint(&chain[1]))
             .into_found(),
         None
@@ -296,32 +305,32 @@ async fn the_follower_finds_outpoints_that_were_spent_before_it_watched_them() {
 }
 
 #[tokio::test]
-async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
+async fn the_chain_tracker_reverts_spends_and_wallet_outputs_in_a_reorganization() {
     let (ledger, outpoint) = create_funded_ledger();
     let wallet_script = ScriptBuf::new().to_p2wsh();
-    let (_server, follower) = start_follower(&ledger, Some(wallet_script.clone())).await;
-    follower.watch_outpoint(outpoint);
-    follower.wait_until_synced().await;
+    let (_server, chain_tracker) = start_chain_tracker(&ledger, Some(wallet_script.clone())).await;
+    chain_tracker.watch_outpoint(outpoint);
+    chain_tracker.wait_until_synced().await;
     let mut spend = build_spend(outpoint, 99_000);
     spend.output[0].script_pubkey = wallet_script.clone();
     submit_transaction(&ledger, &spend).unwrap();
-    let mut changes = follower.subscribe_changes();
+    let mut changes = chain_tracker.subscribe_changes();
     ledger.mine(1);
     changes.changed().await.unwrap();
     assert_eq!(
-        follower.list_wallet_outputs(&wallet_script),
+        chain_tracker.list_wallet_outputs(&wallet_script),
         [(get_first_outpoint(&spend), Amount::from_sat(99_000))]
     );
-    assert_eq!(follower.get_balance_sat(&wallet_script), 99_000);
+    assert_eq!(chain_tracker.get_balance_sat(&wallet_script), 99_000);
 
     invalidate_tip(&ledger);
     let conflict = build_spend(outpoint, 98_000);
     ledger
         .mine_transactions(std::slice::from_ref(&conflict))
         .unwrap();
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
-        *follower
+        *chain_tracker
             .get_spend(&outpoint)
             .into_found()
             .unwrap()
@@ -329,25 +338,25 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
         conflict
     );
     assert_eq!(
-        follower
+        chain_tracker
             .get_unspent_output(&get_first_outpoint(&spend))
             .into_found(),
         None
     );
     assert_eq!(
         (
-            follower.list_wallet_outputs(&wallet_script),
+            chain_tracker.list_wallet_outputs(&wallet_script),
             ledger.get_mempool_size()
         ),
         (vec![], 0)
     );
-    assert_eq!(follower.get_balance_sat(&wallet_script), 0);
+    assert_eq!(chain_tracker.get_balance_sat(&wallet_script), 0);
 
-    // The second invalidation goes below the block at which the follower started.
+    // The second invalidation goes below the block at which the chain tracker started.
     invalidate_tip(&ledger);
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
-        follower
+        chain_tracker
             .get_unspent_output(&outpoint)
             .into_found()
             .unwrap()
@@ -355,36 +364,43 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
         1
     );
     invalidate_tip(&ledger);
-    follower.wait_until_synced().await;
-    assert_eq!(follower.get_unspent_output(&outpoint).into_found(), None);
+    chain_tracker.wait_until_synced().await;
+    assert_eq!(
+        chain_tracker.get_unspent_output(&outpoint).into_found(),
+        None
+    );
     let height = ledger.mine(2);
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
         (
-            follower.get_height(),
-            follower.get_spend(&outpoint).into_found().unwrap().depth
+            chain_tracker.get_height(),
+            chain_tracker
+                .get_spend(&outpoint)
+                .into_found()
+                .unwrap()
+                .depth
         ),
         (Some(height), 2)
     );
 }
 
 #[tokio::test]
-async fn the_follower_finds_old_spends_and_restores_their_outputs_in_a_reorganization() {
+async fn the_chain_tracker_finds_old_spends_and_restores_their_outputs_in_a_reorganization() {
     let ledger = Ledger::new();
     let outpoints = ledger.fund(&vec![build_output(100_000); 2]).unwrap();
     submit_transaction(&ledger, &build_spend(outpoints[0], 99_000)).unwrap();
     ledger.mine(300);
-    let (_server, follower) = start_follower(&ledger, None).await;
-    follower.wait_until_synced().await;
+    let (_server, chain_tracker) = start_chain_tracker(&ledger, None).await;
+    chain_tracker.wait_until_synced().await;
     submit_transaction(&ledger, &build_spend(outpoints[1], 99_000)).unwrap();
     ledger.mine(1);
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     outpoints
         .iter()
-        .for_each(|outpoint| follower.watch_outpoint(*outpoint));
-    follower.wait_until_synced().await;
+        .for_each(|outpoint| chain_tracker.watch_outpoint(*outpoint));
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
-        follower
+        chain_tracker
             .get_spend(&outpoints[0])
             .into_found()
             .unwrap()
@@ -392,7 +408,7 @@ async fn the_follower_finds_old_spends_and_restores_their_outputs_in_a_reorganiz
         301
     );
     assert_eq!(
-        follower
+        chain_tracker
             .get_spend(&outpoints[1])
             .into_found()
             .unwrap()
@@ -400,9 +416,9 @@ async fn the_follower_finds_old_spends_and_restores_their_outputs_in_a_reorganiz
         1
     );
     invalidate_tip(&ledger);
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     assert_eq!(
-        follower
+        chain_tracker
             .get_unspent_output(&outpoints[1])
             .into_found()
             .unwrap()
@@ -414,9 +430,9 @@ async fn the_follower_finds_old_spends_and_restores_their_outputs_in_a_reorganiz
 /// Prints the costs at 100,000 watched outpoints.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
-async fn the_follower_watches_100_000_outpoints() {
+async fn the_chain_tracker_watches_100_000_outpoints() {
     let ledger = Ledger::new();
-    let (server, follower) = start_follower(&ledger, None).await;
+    let (server, chain_tracker) = start_chain_tracker(&ledger, None).await;
     let client = LedgerClient::new(server.get_rpc_config()).unwrap();
     let start = std::time::Instant::now();
     let outpoints = client
@@ -424,20 +440,20 @@ async fn the_follower_watches_100_000_outpoints() {
         .await
         .unwrap();
     client.mine_mempool().await.unwrap();
-    follower.wait_until_synced().await;
+    chain_tracker.wait_until_synced().await;
     println!("fund, mine and follow: {:?}", start.elapsed());
     let start = std::time::Instant::now();
     outpoints
         .iter()
-        .for_each(|outpoint| follower.watch_outpoint(*outpoint));
-    follower.wait_until_synced().await;
+        .for_each(|outpoint| chain_tracker.watch_outpoint(*outpoint));
+    chain_tracker.wait_until_synced().await;
     println!("look up: {:?}", start.elapsed());
     assert!(
         outpoints
             .iter()
-            .all(|outpoint| follower.get_unspent_output(outpoint).is_found())
+            .all(|outpoint| chain_tracker.get_unspent_output(outpoint).is_found())
     );
-    let (start, mut changes) = (std::time::Instant::now(), follower.subscribe_changes());
+    let (start, mut changes) = (std::time::Instant::now(), chain_tracker.subscribe_changes());
     ledger.mine(1);
     changes.changed().await.unwrap();
     println!("notify of a block: {:?}", start.elapsed());

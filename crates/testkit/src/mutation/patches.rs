@@ -48,7 +48,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "crates/client/src/records/close_records.rs",
         "let request = self.request_close(",
         r#"if lnquorum_protocol::is_mutated("no_close_record") {
-            return Ok(ClosedRecords { record: self.read_record(slot).await?, source_states: self.list_states() });
+            return Ok(ClosedRecords { record: self.read_record(slot).await?, incoming_states: self.list_states() });
         }
         let request = self.request_close("#,
     ),
@@ -115,9 +115,9 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         r#"if lnquorum_protocol::is_mutated("pool_first") && schedule.estimate > cap { return Plan::Exhausted; }
         let target = schedule.compute_feerate(cap);"#,
     ),
-    // An HTLC with a budget counts toward the stake only if it is worth claiming at the estimate.
+    // An HTLC with a budget counts toward the value at risk only if it is worth claiming at the estimate.
     (
-        "crates/onchain/src/stake.rs",
+        "crates/onchain/src/value_at_risk.rs",
         "budgets.has_budget(key)",
         r#"budgets.has_budget(key) && !lnquorum_protocol::is_mutated("estimate_abandons_budget")"#,
     ),
@@ -160,7 +160,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         r#"let mut entries = self.slots.remove(&slot).unwrap_or_default();
         if crate::is_mutated("budget_ignores_archived_requests") {
             self.replace_outpoints(slot, &mut entries.certified_outpoints, Vec::new());
-            for paid in entries.outgoing_slots.drain(..) { self.source_slots.remove(&(paid, slot)); }
+            for paid in entries.outgoing_slots.drain(..) { self.incoming_slots.remove(&(paid, slot)); }
         }"#,
     ),
     // A voter signs for outputs that its ledger view lacks.
@@ -216,11 +216,11 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "(0, self.cluster().quorums().close)",
         r#"(0, self.cluster().quorums().close - usize::from(lnquorum_protocol::is_mutated("budget_read_below_quorum")))"#,
     ),
-    // Its later reads would otherwise add the omitted source.
+    // Its later reads would otherwise add the omitted incoming channel.
     (
         "crates/onchain/src/budgets/mod.rs",
-        "close.merge_source_state(source_record.state);",
-        r#"if !lnquorum_protocol::is_mutated("budget_read_below_quorum") { close.merge_source_state(source_record.state); }"#,
+        "close.merge_incoming_state(incoming_record.state);",
+        r#"if !lnquorum_protocol::is_mutated("budget_read_below_quorum") { close.merge_incoming_state(incoming_record.state); }"#,
     ),
     // A close reaches its cap before the channel's last deadline, instead of the first.
     (
@@ -265,20 +265,20 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         r#"if crate::is_mutated("budget_id_without_step") { return BudgetId(hash_tagged("id", &(step.0, index))); }
         BudgetId(hash_tagged("#,
     ),
-    // A forward needs no admission, or takes the outgoing budget of another route.
+    // A forward needs no admission, or takes the outgoing budget of another circuit.
     (
         "crates/protocol/src/budget/mod.rs",
         "            budget.is_admitted\n",
-        r#"            if crate::is_mutated("budget_of_any_route") && route.is_some() && budget.get_route().is_some() { return true; }
+        r#"            if crate::is_mutated("budget_of_any_circuit") && circuit.is_some() && budget.get_circuit().is_some() { return true; }
             (budget.is_admitted || crate::is_mutated("budget_without_admission"))
 "#,
     ),
     // One sufficient outgoing budget gets a forward signed, although a watchtower may read another.
     (
         "crates/protocol/src/budget/mod.rs",
-        "(self.iter_admitted_budgets(htlc_id, Some(route))).all(is_sufficient)",
-        r#"if crate::is_mutated("any_outgoing_budget_suffices") { self.iter_admitted_budgets(htlc_id, Some(route)).any(is_sufficient) }
-            else { self.iter_admitted_budgets(htlc_id, Some(route)).all(is_sufficient) }"#,
+        "(self.iter_admitted_budgets(htlc_id, Some(circuit))).all(is_sufficient)",
+        r#"if crate::is_mutated("any_outgoing_budget_suffices") { self.iter_admitted_budgets(htlc_id, Some(circuit)).any(is_sufficient) }
+            else { self.iter_admitted_budgets(htlc_id, Some(circuit)).all(is_sufficient) }"#,
     ),
     // A budget of any value covers a share.
     (
@@ -358,23 +358,23 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "certified.chain(pending_updates",
         r#"certified.chain(pending_updates.filter(|_| !lnquorum_protocol::is_mutated("no_pending_deadline"))"#,
     ),
-    // A route whose ticket is unused gives its outgoing channel no deadline.
+    // A circuit whose offer id is unused gives its outgoing channel no deadline.
     (
         "crates/onchain/src/deadlines.rs",
-        "routes.map(|route| route.cltv_expiry)",
-        r#"routes.map(|route| route.cltv_expiry).filter(|_| !lnquorum_protocol::is_mutated("no_route_deadline"))"#,
+        "circuits.map(|circuit| circuit.cltv_expiry)",
+        r#"circuits.map(|circuit| circuit.cltv_expiry).filter(|_| !lnquorum_protocol::is_mutated("no_circuit_deadline"))"#,
     ),
-    // Such a route adds nothing to the stake of a close.
+    // Such a circuit adds nothing to the value at risk of a close.
     (
         "crates/onchain/src/scheduler/mod.rs",
         ".filter(is_unlisted)",
-        r#".filter(is_unlisted).filter(|_| !lnquorum_protocol::is_mutated("no_route_stake"))"#,
+        r#".filter(is_unlisted).filter(|_| !lnquorum_protocol::is_mutated("no_circuit_value_at_risk"))"#,
     ),
-    // Only certified routes count.
+    // Only certified circuits count.
     (
-        "crates/onchain/src/routes.rs",
-        "routes.extend(new_routes);",
-        r#"routes.extend(new_routes.filter(|_| !lnquorum_protocol::is_mutated("no_pending_routes")));"#,
+        "crates/onchain/src/circuits.rs",
+        "circuits.extend(new_circuits);",
+        r#"circuits.extend(new_circuits.filter(|_| !lnquorum_protocol::is_mutated("no_pending_circuits")));"#,
     ),
     // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
     (
@@ -392,8 +392,8 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // The watchtower would otherwise regain that preimage through the voters.
     (
         "crates/onchain/src/watchtower.rs",
-        "client.record_preimage_if_unsettled(source, preimage);",
-        r#"if !lnquorum_protocol::is_mutated("no_unrecorded_preimage") { client.record_preimage_if_unsettled(source, preimage); }"#,
+        "client.record_preimage_if_unsettled(incoming_htlc_id, preimage);",
+        r#"if !lnquorum_protocol::is_mutated("no_unrecorded_preimage") { client.record_preimage_if_unsettled(incoming_htlc_id, preimage); }"#,
     ),
     // Voters delete the history of a channel whose confirmed commitment can still be revoked.
     (
@@ -417,8 +417,8 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // Voters accept the offer of a forward however long ago it has expired.
     (
         "crates/protocol/src/transition/links.rs",
-        "height.saturating_sub(route.cltv_expiry)",
-        r#"if crate::is_mutated("expired_forward") { 0 } else { height.saturating_sub(route.cltv_expiry) }"#,
+        "height.saturating_sub(circuit.cltv_expiry)",
+        r#"if crate::is_mutated("expired_forward") { 0 } else { height.saturating_sub(circuit.cltv_expiry) }"#,
     ),
     // Devices sign a payment whose step is not certified.
     (
@@ -432,7 +432,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "let pending_states = &snapshot.pending_states;",
         r#"let later = crate::is_mutated("split_slot_snapshot").then(|| {
             validation_context.ledger.get_spend(&channel.parameters().funding_outpoint);
-            validation_context.states.get_snapshot(route.slot)
+            validation_context.states.get_snapshot(circuit.slot)
         }).flatten();
         let pending_states = &later.as_ref().unwrap_or(&snapshot).pending_states;"#,
     ),
@@ -486,8 +486,8 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // A paid invoice settles any further HTLC.
     (
         "crates/node/src/invoices.rs",
-        "if sources.contains(&source)",
-        r#"if sources.contains(&source) || lnquorum_protocol::is_mutated("no_invoice_receipts")"#,
+        "if incoming_htlc_ids.contains(&incoming_htlc_id)",
+        r#"if incoming_htlc_ids.contains(&incoming_htlc_id) || lnquorum_protocol::is_mutated("no_invoice_inbound_payments")"#,
     ),
     // A step of any size is accepted and reported.
     (
@@ -567,11 +567,11 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "self.count_jobs(), 1)",
         r#"self.count_jobs(), if crate::is_mutated("node_claim_inputs") { 16 } else { 1 + self.wallet_inputs.len() * usize::from(crate::is_mutated("node_pays_fees")) })"#,
     ),
-    // Every HTLC counts toward an anchor's stake, also one that returns to the peer.
+    // Every HTLC counts toward an anchor's value at risk, also one that returns to the peer.
     (
-        "crates/onchain/src/stake.rs",
+        "crates/onchain/src/value_at_risk.rs",
         "Side::Remote if self.htlcs.contains(&live.htlc) => {",
-        r#"Side::Remote if !self.htlcs.contains(&live.htlc) && lnquorum_protocol::is_mutated("anchor_stake_of_all_htlcs") => balance_msat += live.htlc.amount_msat,
+        r#"Side::Remote if !self.htlcs.contains(&live.htlc) && lnquorum_protocol::is_mutated("anchor_value_at_risk_of_all_htlcs") => balance_msat += live.htlc.amount_msat,
                 Side::Remote if self.htlcs.contains(&live.htlc) => {"#,
     ),
     // Of our commitments, only the newest gets an anchor spend.

@@ -99,9 +99,9 @@ impl Coordinator {
         outputs
     }
 
-    /// Requests and admits the missing budgets of every route of `slot`, whatever the quotas. If the free
+    /// Requests and admits the missing budgets of every circuit of `slot`, whatever the quotas. If the free
     /// outputs do not suffice, it first ends the obsolete budgets of all known slots.
-    pub fn back_routes(&mut self, slot: Slot) -> Result<(), ScriptError> {
+    pub fn back_circuits(&mut self, slot: Slot) -> Result<(), ScriptError> {
         let requests = self.build_budget_requests(slot).or_else(|_| {
             self.end_obsolete_budgets();
             self.build_budget_requests(slot)
@@ -110,7 +110,7 @@ impl Coordinator {
             self.submit(slot, requests)?;
         }
         let state = self.get_state(slot)?;
-        let is_routed = |htlc: &_| state.list_routes().any(|(live, _)| live.htlc == *htlc);
+        let is_routed = |htlc: &_| state.list_circuits().any(|(live, _)| live.htlc == *htlc);
         let statements: Vec<_> = (state.budgets.iter())
             .filter(|budget| {
                 !budget.is_admitted && budget.get_incoming_htlc().is_some_and(is_routed)
@@ -142,17 +142,17 @@ impl Coordinator {
         }
     }
 
-    /// Backs the routes that a certified step of `slot` with `operations` has added. The voters' refusal of
+    /// Backs the circuits that a certified step of `slot` with `operations` has added. The voters' refusal of
     /// the offer shows a failure.
-    pub(super) fn back_new_routes(&mut self, slot: Slot, operations: &[Operation]) {
-        let is_route = |operation: &Operation| matches!(operation, Operation::RouteHtlc { .. });
-        if self.is_backing_routes() && operations.iter().any(is_route) {
-            self.back_routes(slot).ok();
+    pub(super) fn back_new_circuits(&mut self, slot: Slot, operations: &[Operation]) {
+        let is_circuit = |operation: &Operation| matches!(operation, Operation::RouteHtlc { .. });
+        if self.is_backing_circuits() && operations.iter().any(is_circuit) {
+            self.back_circuits(slot).ok();
         }
     }
 
-    /// Backs the sources of the forwards that a step of `slot` with `operations` offers, if the script has
-    /// certified their routes itself.
+    /// Backs the incoming channels of the forwards that a step of `slot` with `operations` offers, if the script has
+    /// certified their circuits itself.
     pub(super) fn back_offers(&mut self, slot: Slot, operations: &[Operation]) {
         let updates = operations.iter().flat_map(|operation| match operation {
             Operation::SignRemote { updates, .. } => &updates[..],
@@ -160,36 +160,37 @@ impl Coordinator {
         });
         for update in updates {
             if let Update::Add { funding, .. } = update
-                && let (_, Backing::Forward(source)) = funding
-                && source.slot != slot
-                && self.is_backing_routes()
+                && let (_, Backing::Forward(incoming_htlc_id)) = funding
+                && incoming_htlc_id.slot != slot
+                && self.is_backing_circuits()
             {
-                self.maintain_table(|node| node.back_routes(source.slot));
+                self.maintain_table(|node| node.back_circuits(incoming_htlc_id.slot));
             }
         }
     }
 
-    fn is_backing_routes(&self) -> bool {
+    fn is_backing_circuits(&self) -> bool {
         self.maintains_allowances && self.maintains_budgets
     }
 
     /// An HTLC that has an insufficient or an unadmitted request gets no other, so a script can set one up.
     fn build_budget_requests(&mut self, slot: Slot) -> Result<Vec<Operation>, ScriptError> {
         let (state, mut missing) = (self.get_state(slot)?, Vec::new());
-        let routes = state.list_routes();
-        for (live, route) in routes.filter(|(_, route)| needs_budget(route.amount_msat)) {
-            let (outgoing, htlc_id) = (self.get_state(route.slot).ok(), live.htlc.id);
+        let circuits = state.list_circuits();
+        for (live, circuit) in circuits.filter(|(_, circuit)| needs_budget(circuit.amount_msat)) {
+            let (outgoing, htlc_id) = (self.get_state(circuit.slot).ok(), live.htlc.id);
             let share_sat = self.settings.limits.compute_budget_share_sat(
                 state.get_channel()?,
                 &live.htlc,
                 outgoing.as_ref().and_then(|state| state.channel.as_ref()),
             );
-            for (target, route) in [
+            for (target, circuit) in [
                 (BudgetTarget::Incoming { htlc_id }, None),
-                (BudgetTarget::Outgoing { htlc_id }, Some(route)),
+                (BudgetTarget::Outgoing { htlc_id }, Some(circuit)),
             ] {
                 if !state.budgets.iter().any(|budget| {
-                    budget.get_incoming_htlc() == Some(&live.htlc) && budget.get_route() == route
+                    budget.get_incoming_htlc() == Some(&live.htlc)
+                        && budget.get_circuit() == circuit
                 }) {
                     missing.push((target, share_sat));
                 }

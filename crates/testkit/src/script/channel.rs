@@ -43,7 +43,7 @@ impl ScriptedChannel {
         let opening = peer.build_opening(&*node.reserve_slot(slot)?, terms, fund)?;
         node.submit(slot, vec![Operation::Open(Box::new(opening))])?;
         let mut channel = Self { slot, peer };
-        channel.hold_local(node, Vec::new())?;
+        channel.store_local_commitment(node, Vec::new())?;
         channel.sign_remote(node, Vec::new())?;
         let remote_point = channel.peer.derive_point(1);
         node.submit(slot, vec![Operation::Ready { remote_point }])?;
@@ -63,7 +63,7 @@ impl ScriptedChannel {
         })
     }
 
-    /// Builds `HoldLocal` for our next commitment.
+    /// Builds `StoreLocalCommitment` for our next commitment.
     pub fn build_hold(
         &mut self,
         node: &Coordinator,
@@ -101,7 +101,7 @@ impl ScriptedChannel {
     }
 
     /// Certifies the peer's `commitment_signed`.
-    pub fn hold_local(
+    pub fn store_local_commitment(
         &mut self,
         node: &mut Coordinator,
         updates: Vec<RemoteUpdate>,
@@ -133,7 +133,7 @@ impl ScriptedChannel {
         node: &mut Coordinator,
         updates: Vec<RemoteUpdate>,
     ) -> Result<(), ScriptError> {
-        self.hold_local(node, updates)?;
+        self.store_local_commitment(node, updates)?;
         self.settle(node)
     }
 
@@ -147,7 +147,7 @@ impl ScriptedChannel {
             } else if channel.is_awaiting_revocation() {
                 self.store_remote_secret(node)?;
             } else if channel.is_commitment_due(Side::Local) {
-                self.hold_local(node, Vec::new())?;
+                self.store_local_commitment(node, Vec::new())?;
             } else if channel.is_commitment_due(Side::Remote) {
                 self.sign_remote(node, Vec::new())?;
             } else {

@@ -41,7 +41,7 @@ pub struct Coordinator {
     pub format_2_keys: Option<Vec<GroupKeys>>,
     /// Whether a request for a signature first adds its entries to the allowance table. Initially so.
     pub maintains_allowances: bool,
-    /// Whether routes get budgets, provided that `maintains_allowances` is set too. Initially so.
+    /// Whether circuits get budgets, provided that `maintains_allowances` is set too. Initially so.
     pub maintains_budgets: bool,
     /// The devices' signatures on each offer statement, by its digest.
     pub(super) statements: BTreeMap<Digest, BTreeMap<VoterIndex, Vote>>,
@@ -355,7 +355,7 @@ impl Coordinator {
         let ballot = self.collect_votes(&step);
         let certified = self.certify_step(&step, &ballot)?;
         self.deliver_certificate(&certified);
-        self.back_new_routes(slot, &step.signed.step.operations);
+        self.back_new_circuits(slot, &step.signed.step.operations);
         self.get_state(slot)
     }
 

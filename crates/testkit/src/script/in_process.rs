@@ -9,9 +9,9 @@ use lnquorum_crypto::{
 };
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Progress, Proposal,
-    RecordReader, RecordedVote, Reply, Request, Response, Roster, Settings, StoredRecord, Vote,
-    Voter, VoterIndex, VoterKeys,
+    AdminOperation, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Progress,
+    Proposal, RecordReader, RecordedVote, Reply, Request, Response, Roster, Settings, StoredRecord,
+    Vote, Voter, VoterIndex, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -121,15 +121,27 @@ impl ClusterKeys {
         Colluder::new(self.cluster.clone(), self.get_voter_keys(voter))
     }
 
-    /// Approves `act` on the consoles of the first K devices.
-    pub fn approve_act(&self, act: Act, expires_at_s: u64) -> Approval {
+    /// Approves `admin_operation` on the consoles of the first K devices.
+    pub fn approve_admin_operation(
+        &self,
+        admin_operation: AdminOperation,
+        expires_at_s: u64,
+    ) -> Approval {
         let devices = (0..self.cluster.threshold().k()).collect();
-        self.approve_act_on(devices, act, expires_at_s)
+        self.approve_admin_operation_on(devices, admin_operation, expires_at_s)
     }
 
-    /// Approves `act` on the consoles of `devices`.
-    pub fn approve_act_on(&self, devices: DeviceSet, act: Act, expires_at_s: u64) -> Approval {
-        let proposal = Proposal { expires_at_s, act };
+    /// Approves `admin_operation` on the consoles of `devices`.
+    pub fn approve_admin_operation_on(
+        &self,
+        devices: DeviceSet,
+        admin_operation: AdminOperation,
+        expires_at_s: u64,
+    ) -> Approval {
+        let proposal = Proposal {
+            expires_at_s,
+            admin_operation,
+        };
         let digest = self.cluster.hash_statement(&proposal);
         let votes = devices.iter().map(|voter| Vote {
             voter,

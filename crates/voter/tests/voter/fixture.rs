@@ -10,7 +10,8 @@ use lnquorum_crypto::{
 };
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, Manifest, Proposal, Request, Response, Roster, Settings, Vote,
+    AdminOperation, Approval, Cluster, Manifest, Proposal, Request, Response, Roster, Settings,
+    Vote,
 };
 use lnquorum_setup::{Name, VoterConfig, VoterDirectory};
 use lnquorum_transport::{Connection, Endpoint, Listener};
@@ -136,7 +137,7 @@ impl Fixture {
         edit(&mut settings);
         let proposal = Proposal {
             expires_at_s: u64::MAX,
-            act: Act::Amend(settings),
+            admin_operation: AdminOperation::Amend(settings),
         };
         let digest = Cluster::new(self.directory.manifest.clone())
             .unwrap()

@@ -10,7 +10,7 @@ use lnquorum_protocol::{
 
 use super::*;
 use crate::cluster::measure;
-use crate::receipts::TestHost;
+use crate::inbound_payments::TestHost;
 
 fn count_admission_queries(cluster: &TestCluster, voter: VoterIndex) -> Arc<AtomicUsize> {
     let query_count = Arc::new(AtomicUsize::new(0));
@@ -83,7 +83,7 @@ async fn budgets_add_no_round_and_no_step_to_a_forward() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn route_of_an_irrevocable_htlc_gets_its_budgets_and_a_second_route_a_new_one() {
+async fn circuit_of_an_irrevocable_htlc_gets_its_budgets_and_a_second_circuit_a_new_one() {
     let fixture = Fixture::start().await;
     let (mut forward, operations) = fixture.build_hold(AMOUNT_SAT);
     let update = build_add(AMOUNT_SAT * 1000, INCOMING_EXPIRY, ());
@@ -93,19 +93,19 @@ async fn route_of_an_irrevocable_htlc_gets_its_budgets_and_a_second_route_a_new_
         .submit(operations[1..].to_vec(), None)
         .await)
         .unwrap();
-    let cancellation = vec![Operation::CancelTicket(forward.route.ticket)];
+    let cancellation = vec![Operation::CancelOfferId(forward.circuit.offer_id)];
     fixture.outgoing.submit(cancellation, None).await.unwrap();
-    forward.route.ticket = 77;
-    let (htlc_id, evidence, route) = (0, Evidence::Certified, forward.route);
+    forward.circuit.offer_id = 77;
+    let (htlc_id, evidence, circuit) = (0, Evidence::Certified, forward.circuit);
     let reroute = vec![
         Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::RouteHtlc { htlc_id, route },
+        Operation::RouteHtlc { htlc_id, circuit },
     ];
     fixture.incoming.submit(reroute, None).await.unwrap();
     fixture.offer_htlc(forward).await.unwrap();
     wait_until(|| fixture.list_budgets().len() == 2).await;
-    let routes = Vec::from_iter(fixture.list_budgets().iter().map(Budget::get_route));
-    assert_eq!(routes, [None, Some(route)]);
+    let circuits = Vec::from_iter(fixture.list_budgets().iter().map(Budget::get_circuit));
+    assert_eq!(circuits, [None, Some(circuit)]);
     fixture.fulfill_forward(forward).await;
     fixture.assert_outputs_are_free().await;
 }
@@ -182,13 +182,11 @@ async fn peer_that_withholds_a_revocation_keeps_no_output() {
             state.get_channel().unwrap().htlcs[0].link,
             HtlcRouting::Unroutable
         );
-        // The client's own steps keep the caller's note.
+        // The client's own steps keep the caller's step metadata.
         let resumed = fixture.get_client().finish_steps(state.slot).await.unwrap();
-        assert!(
-            resumed
-                .note
-                .is_some_and(|note| note.is_current && note.bytes.len() == 1)
-        );
+        assert!(resumed.step_metadata.is_some_and(
+            |step_metadata| step_metadata.is_current && step_metadata.bytes.len() == 1
+        ));
         store_revocation(&fixture.incoming).await;
         let error = fixture.offer_htlc(forward).await.unwrap_err();
         assert_eq!(error.find_rule(), Some(Rule::ForwardOnce));
@@ -198,15 +196,23 @@ async fn peer_that_withholds_a_revocation_keeps_no_output() {
 #[tokio::test(start_paused = true)]
 async fn received_part_is_backed_only_once_an_update_quorum_has_its_admitted_budget() {
     let fixture = Fixture::start().await;
-    let (Forward { source, .. }, _) = fixture.build_hold(AMOUNT_SAT);
+    let (
+        Forward {
+            incoming_htlc_id, ..
+        },
+        _,
+    ) = fixture.build_hold(AMOUNT_SAT);
     let update = build_add(AMOUNT_SAT * 1000, INCOMING_EXPIRY, ());
     receive_update(&fixture.incoming, update).await;
     let (client, state) = (fixture.get_client(), fixture.incoming.get_state());
     let htlc = state.get_channel().unwrap().htlcs[0].htlc;
     client.request_allowance(&state, &htlc).unwrap();
-    client.wait_for_allowances(&[source]).await;
+    client.wait_for_allowances(&[incoming_htlc_id]).await;
     let has_admitted_budget = |voter: &u8| {
-        let certified = fixture.cluster.read_record(*voter, source.slot).certified;
+        let certified = fixture
+            .cluster
+            .read_record(*voter, incoming_htlc_id.slot)
+            .certified;
         certified
             .unwrap()
             .state
@@ -255,7 +261,12 @@ async fn expected_part_that_stays_revocable_keeps_its_budget_for_30_s() {
 async fn payment_whose_budget_gets_no_statements_is_refused_by_its_first_call() {
     let fixture = Fixture::start().await;
     (0..3).for_each(|voter| withhold_statements(&fixture.cluster, voter, fixture.outgoing.slot));
-    let (Forward { source, .. }, _) = fixture.build_hold(AMOUNT_SAT);
+    let (
+        Forward {
+            incoming_htlc_id, ..
+        },
+        _,
+    ) = fixture.build_hold(AMOUNT_SAT);
     let update = build_add(AMOUNT_SAT * 1000, INCOMING_EXPIRY, ());
     receive_update(&fixture.incoming, update).await;
     let watchtower = fixture.cluster.start_watchtower().await;
@@ -266,7 +277,7 @@ async fn payment_whose_budget_gets_no_statements_is_refused_by_its_first_call() 
     });
     wait_until(|| fixture.get_client().check_watchtowers().is_ok()).await;
     let receiver = PaymentReceiver::new(fixture.get_client().clone());
-    let (host, parts) = (&TestHost::new(&fixture.cluster), [source]);
+    let (host, parts) = (&TestHost::new(&fixture.cluster), [incoming_htlc_id]);
     let verdict = tokio::select! {
         verdict = receiver.settle_payment(PREIMAGE, &parts, host) => verdict,
         () = receiver.run(host) => panic!("the client is fenced"),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bitcoin::Transaction;
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
-use lnquorum_protocol::{Act, FeeOutput, PAYMENT_SLOT};
+use lnquorum_protocol::{AdminOperation, FeeOutput, PAYMENT_SLOT};
 
 use super::*;
 
@@ -70,7 +70,9 @@ async fn lowered_reserve_retires_each_output_once_it_is_free() {
     fixture.offer_htlc(forward).await.unwrap();
     let mut settings = lnquorum_protocol::Settings::clone(&fixture.get_client().get_settings());
     (settings.version, settings.limits.fee_reserve_sat) = (1, 0);
-    let approval = fixture.cluster.approve_act(Act::Amend(settings));
+    let approval = fixture
+        .cluster
+        .approve_admin_operation(AdminOperation::Amend(settings));
     fixture
         .get_client()
         .submit_approval(approval)

@@ -1,4 +1,4 @@
-//! Budgets as a caller of the client sees them. That caller never forgets a ticket or a preimage.
+//! Budgets as a caller of the client sees them. That caller never forgets an offer id or a preimage.
 
 mod forwards;
 mod maintenance;
@@ -14,7 +14,8 @@ use lnquorum_client::{Client, ClientError, MemoryLog};
 use lnquorum_protocol::fee_outputs::FeeOutputPlan;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Backing, Budget, Evidence, Limits, LocalUpdate, Operation, RemoteUpdate, Route, Source, Update,
+    Backing, Budget, Evidence, IncomingHtlcId, Limits, LocalUpdate, Operation, PaymentCircuit,
+    RemoteUpdate, Update,
 };
 use tokio::time::sleep;
 
@@ -34,11 +35,11 @@ struct Fixture {
     outgoing: TestChannel,
 }
 
-/// An incoming HTLC with its route.
+/// An incoming HTLC with its circuit.
 #[derive(Clone, Copy)]
 struct Forward {
-    source: Source,
-    route: Route,
+    incoming_htlc_id: IncomingHtlcId,
+    circuit: PaymentCircuit,
 }
 
 impl Fixture {
@@ -85,17 +86,23 @@ impl Fixture {
     fn build_hold(&self, amount_sat: u64) -> (Forward, Vec<Operation>) {
         let (slot, amount_msat) = (self.incoming.slot, amount_sat * 1000);
         let htlc_id = (self.incoming.get_state().get_channel().unwrap()).next_remote_htlc_id;
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot: self.outgoing.slot,
-            ticket: htlc_id,
+            offer_id: htlc_id,
             amount_msat,
             cltv_expiry: OUTGOING_EXPIRY,
         };
         let update = build_add(amount_msat, INCOMING_EXPIRY, ());
         let hold = self.incoming.build_hold_with(&[], vec![update]);
-        let source = Source { slot, htlc_id };
-        let operations = vec![hold, Operation::RouteHtlc { htlc_id, route }];
-        (Forward { source, route }, operations)
+        let incoming_htlc_id = IncomingHtlcId { slot, htlc_id };
+        let operations = vec![hold, Operation::RouteHtlc { htlc_id, circuit }];
+        (
+            Forward {
+                incoming_htlc_id,
+                circuit,
+            },
+            operations,
+        )
     }
 
     /// Holds and routes an HTLC in one step, and acknowledges it. The peer owes its revocation.
@@ -113,25 +120,46 @@ impl Fixture {
         forward
     }
 
-    async fn offer_htlc(&self, Forward { source, route }: Forward) -> Result<(), ClientError> {
-        let funding = (route.ticket, Backing::Forward(source));
-        let update = build_add(route.amount_msat, route.cltv_expiry, funding);
+    async fn offer_htlc(
+        &self,
+        Forward {
+            incoming_htlc_id,
+            circuit,
+        }: Forward,
+    ) -> Result<(), ClientError> {
+        let funding = (circuit.offer_id, Backing::Forward(incoming_htlc_id));
+        let update = build_add(circuit.amount_msat, circuit.cltv_expiry, funding);
         send_update(&self.outgoing, update).await
     }
 
     /// Has the next peer fulfill the offered `forward`, and fulfills its incoming HTLC.
-    async fn fulfill_forward(&self, Forward { source, route }: Forward) {
+    async fn fulfill_forward(
+        &self,
+        Forward {
+            incoming_htlc_id,
+            circuit,
+        }: Forward,
+    ) {
         let state = self.outgoing.get_state();
-        let offered = state.get_channel().unwrap().find_offered_htlc(route.ticket);
+        let offered = state
+            .get_channel()
+            .unwrap()
+            .find_offered_htlc(circuit.offer_id);
         receive_update(&self.outgoing, build_fulfill(offered.unwrap().htlc.id)).await;
-        (send_update(&self.incoming, build_fulfill(source.htlc_id)).await).unwrap();
+        (send_update(&self.incoming, build_fulfill(incoming_htlc_id.htlc_id)).await).unwrap();
     }
 
-    /// Cancels the ticket of `forward`, and signs the failure of its HTLC. The peer owes its revocation.
-    async fn sign_failure(&self, Forward { source, route }: Forward) {
-        let cancellation = vec![Operation::CancelTicket(route.ticket)];
+    /// Cancels the offer id of `forward`, and signs the failure of its HTLC. The peer owes its revocation.
+    async fn sign_failure(
+        &self,
+        Forward {
+            incoming_htlc_id,
+            circuit,
+        }: Forward,
+    ) {
+        let cancellation = vec![Operation::CancelOfferId(circuit.offer_id)];
         self.outgoing.submit(cancellation, None).await.unwrap();
-        let (htlc_id, evidence) = (source.htlc_id, Evidence::Certified);
+        let (htlc_id, evidence) = (incoming_htlc_id.htlc_id, Evidence::Certified);
         let unroute = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
         self.incoming.submit(unroute, None).await.unwrap();
         (self

@@ -1,4 +1,4 @@
-//! `approval`: acts that take the consoles of K devices.
+//! `approval`: admin operations that take the consoles of K devices.
 
 mod propose;
 
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use lnquorum_console::{Operator, describe_proposal, review_plan};
-use lnquorum_protocol::{Act, Cluster};
+use lnquorum_protocol::{AdminOperation, Cluster};
 use lnquorum_setup::{
     ApprovalError, Console, MANIFEST_FILE, ManifestFile, OPERATOR_NAME, ProposalFile,
     get_unix_time_s,
@@ -14,7 +14,7 @@ use lnquorum_setup::{
 
 pub use self::propose::{ProposalArgs, edit_limits, parse_address};
 
-/// Propose, show, approve or submit an act that takes K device consoles.
+/// Propose, show, approve or submit an admin operation that takes K device consoles.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -69,7 +69,7 @@ struct FileArgs {
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::process::block_on(async {
         match args.action {
-            Action::Propose(args) => propose::propose_act(args).await,
+            Action::Propose(args) => propose::propose_admin_operation(args).await,
             Action::Show(FileArgs { dir, file }) => {
                 let cluster = load_cluster(&dir)?;
                 print_proposal(&dir, &cluster, &ProposalFile::load(&file, &cluster)?)
@@ -144,7 +144,7 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
     }
     console.check_proposal(&file, now_s)?;
     let mut review = None;
-    if let Act::Recover(plan) = file.act() {
+    if let AdminOperation::Recover(plan) = file.admin_operation() {
         println!("{}", review.insert(review_plan(directory, plan).await?));
     }
     if !is_confirmed {
@@ -159,12 +159,19 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
     file.save(&target.file)?;
     let missing_count =
         usize::from(cluster.threshold().k()).saturating_sub(file.approval.votes.len());
-    match (missing_count, file.act()) {
-        (0, Act::Withdraw(_)) => {
+    match (missing_count, file.admin_operation()) {
+        (0, AdminOperation::Withdraw(_)) => {
             println!("Approved. Next: lnquorum wallet withdraw --approval FILE")
         }
-        (0, Act::Recover(_)) => println!("Approved. Next: lnquorum recover sweep --plan FILE"),
-        (0, Act::Pay(_) | Act::PayInvoice { .. } | Act::Push { .. }) => {
+        (0, AdminOperation::Recover(_)) => {
+            println!("Approved. Next: lnquorum recover sweep --plan FILE")
+        }
+        (
+            0,
+            AdminOperation::Pay(_)
+            | AdminOperation::PayInvoice { .. }
+            | AdminOperation::Push { .. },
+        ) => {
             println!("Approved. Give the file to the node.")
         }
         (0, _) => println!("Approved. Next: `approval submit FILE`, on any host."),

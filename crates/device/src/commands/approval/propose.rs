@@ -11,7 +11,9 @@ use lnquorum_console::{AdminError, Operator, WithdrawalOrder, follow_wallet, pla
 use lnquorum_crypto::PublicIdentity;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
+use lnquorum_protocol::{
+    AdminOperation, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot,
+};
 use lnquorum_setup::{
     MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, decode_invoice, get_unix_time_s,
 };
@@ -26,7 +28,7 @@ pub struct Args {
     #[command(flatten)]
     proposal: ProposalArgs,
     #[command(subcommand)]
-    act: ActArgs,
+    admin_operation: AdminOperationArgs,
 }
 
 /// Where a new proposal goes, and how long it is valid.
@@ -41,7 +43,7 @@ pub struct ProposalArgs {
 }
 
 #[derive(clap::Subcommand)]
-enum ActArgs {
+enum AdminOperationArgs {
     #[command(flatten)]
     Amend(Amendment),
     /// Allow one Lightning payment, with its retries and parts.
@@ -113,7 +115,7 @@ enum Amendment {
     },
     /// Add or remove keys that may close, sweep and punish.
     Watchtowers(KeyChanges),
-    /// Add or remove keys that may only read and submit approved acts.
+    /// Add or remove keys that may only read and submit approved admin operations.
     Operators(KeyChanges),
     /// Replace the allowlist of addresses that a withdrawal may pay.
     WithdrawalAddresses {
@@ -136,18 +138,18 @@ struct KeyChanges {
     remove: Vec<PublicIdentity>,
 }
 
-pub async fn propose_act(args: Args) -> anyhow::Result<()> {
+pub async fn propose_admin_operation(args: Args) -> anyhow::Result<()> {
     let operator = Operator::load(&args.dir)?;
     let cluster = operator.cluster();
-    let (act, amendments) = match args.act {
-        ActArgs::Amend(amendment) => {
+    let (admin_operation, amendments) = match args.admin_operation {
+        AdminOperationArgs::Amend(amendment) => {
             let edit = |settings: &mut Settings| {
                 edit_settings(cluster, settings, amendment)
                     .map_err(|error| AdminError::Refused(format!("{error:#}")))
             };
             operator.build_amendment(edit).await?
         }
-        ActArgs::Payment {
+        AdminOperationArgs::Payment {
             invoice: Some(text),
             amount_msat,
             fee_limit_msat,
@@ -163,9 +165,9 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
                     .unwrap_or(compute_default_fee_limit_msat(amount_msat)),
             };
             let invoice = invoice.text;
-            (Act::PayInvoice { payment, invoice }, Vec::new())
+            (AdminOperation::PayInvoice { payment, invoice }, Vec::new())
         }
-        ActArgs::Payment {
+        AdminOperationArgs::Payment {
             invoice: None,
             payment_hash,
             amount_msat,
@@ -176,10 +178,12 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
                 amount_msat: amount_msat.context("expected --amount-msat")?,
                 fee_limit_msat: fee_limit_msat.unwrap_or(0),
             };
-            (Act::Pay(payment), Vec::new())
+            (AdminOperation::Pay(payment), Vec::new())
         }
-        ActArgs::Push { slot, amount_msat } => (Act::Push { slot, amount_msat }, Vec::new()),
-        ActArgs::Withdrawal {
+        AdminOperationArgs::Push { slot, amount_msat } => {
+            (AdminOperation::Push { slot, amount_msat }, Vec::new())
+        }
+        AdminOperationArgs::Withdrawal {
             address,
             amount_sat,
             all,
@@ -196,26 +200,29 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
                 amount_sat,
                 max_fee_sat,
             };
-            let follower = follow_wallet(cluster, operator.ledger()).await?;
+            let chain_tracker = follow_wallet(cluster, operator.ledger()).await?;
             if order.accounts.contains(&Account::FeeReserve) {
-                report_fee_outputs(cluster, &follower);
+                report_fee_outputs(cluster, &chain_tracker);
             }
-            let withdrawal = plan_withdrawal(cluster, &follower, &order).await?;
-            (Act::Withdraw(withdrawal), Vec::new())
+            let withdrawal = plan_withdrawal(cluster, &chain_tracker, &order).await?;
+            (AdminOperation::Withdraw(withdrawal), Vec::new())
         }
-        ActArgs::Renewal { file } => {
+        AdminOperationArgs::Renewal { file } => {
             let name = file.display().to_string();
             let bytes = std::fs::read(&file).with_context(|| format!("cannot read {name}"))?;
-            let act = ProposalFile::parse(&bytes, &name)?.approval.proposal.act;
+            let admin_operation = ProposalFile::parse(&bytes, &name)?
+                .approval
+                .proposal
+                .admin_operation;
             ensure!(
-                matches!(act, Act::Withdraw(_)),
+                matches!(admin_operation, AdminOperation::Withdraw(_)),
                 "{name} is not a withdrawal"
             );
-            (act, Vec::new())
+            (admin_operation, Vec::new())
         }
     };
     args.proposal
-        .write_proposal(&args.dir, cluster, act, amendments)
+        .write_proposal(&args.dir, cluster, admin_operation, amendments)
 }
 
 /// Returns the script of `address`, which must be on the manifest's network.
@@ -252,13 +259,13 @@ impl ProposalArgs {
         &self,
         directory: &Path,
         cluster: &Cluster,
-        act: Act,
+        admin_operation: AdminOperation,
         amendments: Vec<Arc<Approval>>,
     ) -> anyhow::Result<()> {
         self.check_output()?;
         let proposal = Proposal {
             expires_at_s: get_unix_time_s() + self.expires_in_s,
-            act,
+            admin_operation,
         };
         let file = ProposalFile::new(cluster, proposal, amendments)?;
         file.save(&self.output)?;

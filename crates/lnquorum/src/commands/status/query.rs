@@ -9,7 +9,9 @@ use lnquorum_crypto::PublicIdentity;
 use lnquorum_failover::{Command, CommandError, HostStatus, run_command};
 use lnquorum_node::control::{self, ControlClient};
 use lnquorum_protocol::history::{HistoryProgress, HistoryRequest, HistoryResponse};
-use lnquorum_protocol::{Act, Cluster, Overview, Request, Response, Settings, VoterStatus};
+use lnquorum_protocol::{
+    AdminOperation, Cluster, Overview, Request, Response, Settings, VoterStatus,
+};
 use lnquorum_setup::{
     CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, Name, get_unix_time_s, read_toml,
 };
@@ -213,7 +215,7 @@ async fn query_settings(
     let response = call_voter(connection, Request::GetAmendments { after_version }).await?;
     if let Response::Amendments(amendments) = response
         && let Some(approval) = amendments.last()
-        && let Act::Amend(settings) = approval.verify_with_any_roster(cluster)?
+        && let AdminOperation::Amend(settings) = approval.verify_with_any_roster(cluster)?
     {
         return Ok(settings.clone());
     }

@@ -164,7 +164,7 @@ impl StatusReport {
         };
         let ledger_height = select(|answer| answer.status.ledger_height.map(u64::from));
         let step_count = select(|answer| Some(answer.status.step_count));
-        // Fewer than K voters may all have old disks, and would report that nothing is at stake.
+        // Fewer than K voters may all have old disks, and would report that nothing is at risk.
         let intact_answers = (answers.iter()).filter(|answer| !answer.status.has_lost_state);
         let has_k_answers = intact_answers.count() >= usize::from(threshold.k());
         let get_name = |index| Name::from_voter_index(threshold, index);

@@ -8,11 +8,11 @@ use anyhow::{Result, ensure};
 use lnquorum_gateway::proto::ChannelRequest;
 use lnquorum_gateway::proto::signer_client::SignerClient;
 use lnquorum_gateway::{CREDENTIALS_DIRECTORY, Gateway, build_client_tls_config};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_node::control::ControlClient;
 use lnquorum_protocol::history::{HistoryChunk, HistoryRange};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Proposal};
+use lnquorum_protocol::{AdminOperation, Proposal};
 use lnquorum_setup::{
     ApprovalError, Console, CoordinatorDirectory, DATA_DIRECTORY, KeyCeremony, KeyFile, Name,
     ProposalFile, RosterFile, VoterDirectory, get_unix_time_s,
@@ -143,7 +143,7 @@ fn read_approval_log(directory: &Path, cluster_root: &Path) -> Result<String> {
     let console = Console::open(directory)?;
     let approved = ProposalFile::load(&cluster_root.join("amendment3"), console.cluster())?;
     let mut proposal: Proposal = approved.approval.proposal;
-    if let Act::Amend(settings) = &mut proposal.act {
+    if let AdminOperation::Amend(settings) = &mut proposal.admin_operation {
         settings.suspended = true;
     }
     let file = ProposalFile::new(console.cluster(), proposal, approved.amendments)?;
@@ -200,15 +200,15 @@ fn read_ledger_index(directory: &Path) -> Result<String> {
         Name::Device(_) | Name::Witness(_) => &Account::RESERVE,
         _ => &Account::ALL,
     };
-    let config = FollowerConfig::for_accounts(operator.cluster(), accounts)
+    let config = ChainTrackerConfig::for_accounts(operator.cluster(), accounts)
         .with_data_directory(&directory.join(DATA_DIRECTORY));
-    let follower = Follower::start(RpcClient::new(operator.ledger())?, config);
-    Handle::current().block_on(follower.wait_until_synced());
+    let chain_tracker = ChainTracker::start(RpcClient::new(operator.ledger())?, config);
+    Handle::current().block_on(chain_tracker.wait_until_synced());
     let scripts = accounts
         .iter()
         .map(|&account| operator.cluster().get_script(account));
     let outputs =
-        BTreeMap::from_iter(scripts.flat_map(|script| follower.list_wallet_outputs(script)));
+        BTreeMap::from_iter(scripts.flat_map(|script| chain_tracker.list_wallet_outputs(script)));
     Ok(format!("{outputs:?}"))
 }
 

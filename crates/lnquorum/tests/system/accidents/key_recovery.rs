@@ -5,7 +5,7 @@ use lnquorum_channel::CommitmentFormat;
 use lnquorum_crypto::KeyKind;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Act, CloseAuthority, CloseCertificate, Cluster, RecoveryPlan, Request, Response,
+    AdminOperation, CloseAuthority, CloseCertificate, Cluster, RecoveryPlan, Request, Response,
 };
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
@@ -285,7 +285,8 @@ async fn lost_device_refuses_a_planned_commitment() {
         commitments: vec![commitment.compute_id()],
     };
     // This skips the consoles' review, which refuses the plan too.
-    let file = lnquorum_setup::approve_locally(root, Act::Recover(plan), Vec::new()).unwrap();
+    let file =
+        lnquorum_setup::approve_locally(root, AdminOperation::Recover(plan), Vec::new()).unwrap();
     file.save(&root.join("plan")).unwrap();
     let mut approval =
         crate::command::build_command(root, "approval approve --dir device1 --yes plan");

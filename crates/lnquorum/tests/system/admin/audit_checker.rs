@@ -32,7 +32,7 @@ impl Fixture {
         let mut channel =
             ScriptedChannel::open(&mut node, SLOT, ChannelOptions::default(), fund).unwrap();
         channel
-            .hold_local(
+            .store_local_commitment(
                 &mut node,
                 vec![Update::Fee {
                     feerate_per_kw: 600,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lnquorum_protocol::{Act, Cluster, Proposal, Request, Settings};
+use lnquorum_protocol::{AdminOperation, Cluster, Proposal, Request, Settings};
 use lnquorum_setup::{Console, ProposalFile, get_unix_time_s};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use tempfile::TempDir;
@@ -36,7 +36,7 @@ fn build_amendment(
     edit(&mut settings);
     let approval = lnquorum_protocol::Approval::new(Proposal {
         expires_at_s,
-        act: Act::Amend(settings),
+        admin_operation: AdminOperation::Amend(settings),
     });
     ProposalFile {
         cluster_id: *cluster.id(),

@@ -1,6 +1,6 @@
 //! The operator's commands on running clusters: approvals, the audit and recovery.
 
-mod acts;
+mod admin_operations;
 mod audit_checker;
 mod audit_command;
 mod console;
@@ -65,20 +65,20 @@ pub fn approve_file(directory: &Path, file: &str, devices: &[u8]) -> String {
     output
 }
 
-/// Proposes `act` as `file`, and approves it on three consoles.
+/// Proposes `admin_operation` as `file`, and approves it on three consoles.
 #[track_caller]
-pub fn approve_act(directory: &Path, file: &str, act: &str) {
+pub fn approve_admin_operation(directory: &Path, file: &str, admin_operation: &str) {
     run_command(
         directory,
-        &format!("approval propose --dir device0 --output {file} {act}"),
+        &format!("approval propose --dir device0 --output {file} {admin_operation}"),
     );
     approve_file(directory, file, &[0, 2, 4]);
 }
 
-/// Proposes, approves and submits the amendment `act`.
+/// Proposes, approves and submits the amendment `admin_operation`.
 #[track_caller]
-pub fn amend_settings(directory: &Path, file: &str, act: &str) {
-    approve_act(directory, file, act);
+pub fn amend_settings(directory: &Path, file: &str, admin_operation: &str) {
+    approve_admin_operation(directory, file, admin_operation);
     run_command(directory, &format!("approval submit --dir device4 {file}"));
 }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use bitcoin::{Network, ScriptBuf, Transaction};
 use lnquorum_protocol::{
-    Act, Cluster, Context, Missing, Progress, Reply, Request, Response, Slot, Voter,
+    AdminOperation, Cluster, Context, Missing, Progress, Reply, Request, Response, Slot, Voter,
 };
 use lnquorum_setup::{CoordinatorDirectory, ProposalFile, VoterDirectory};
 use lnquorum_testkit::cluster::{ClusterOptions, Process};
@@ -421,7 +421,7 @@ fn list_planned_slots(directory: &Path, file_name: &str) -> (Vec<Slot>, String) 
     let coordinator = CoordinatorDirectory::load(&directory.join("recovery")).unwrap();
     let cluster = Cluster::new(coordinator.manifest).unwrap();
     let file = ProposalFile::load(&directory.join(file_name), &cluster).unwrap();
-    let Act::Recover(plan) = file.act() else {
+    let AdminOperation::Recover(plan) = file.admin_operation() else {
         panic!("{file_name} is not a recovery plan");
     };
     let mut slots = Vec::from_iter(plan.commitments.iter().map(|commitment| commitment.slot));

@@ -1,4 +1,4 @@
-//! An operator's key reads and submits approved acts, and does nothing else.
+//! An operator's key reads and submits approved admin operations, and does nothing else.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use lnquorum_protocol::{CloseRequest, CoordinatorSignature, Request};
 use lnquorum_setup::CoordinatorDirectory;
 
 use super::run_command;
-use crate::admin::approve_act;
+use crate::admin::approve_admin_operation;
 use crate::node::fixture::Fixture;
 
 /// Requires that every voter refuses a close request of the key in directory `name`,
@@ -48,7 +48,7 @@ async fn operator_key_of_a_new_cluster_reads_and_submits_but_cannot_close() {
     status.assert_status(0, "7 of 7 voters are healthy");
     let watchtower = run_command(directory, "watchtower --dir operator").await;
     watchtower.assert_status(1, "cannot close or punish");
-    approve_act(directory, "limit", "limits daily_spending_limit_sat=1");
+    approve_admin_operation(directory, "limit", "limits daily_spending_limit_sat=1");
     let submission = run_command(directory, "approval submit --dir operator limit").await;
     submission.assert_status(0, "recorded");
 }
@@ -58,8 +58,8 @@ async fn operator_key_of_a_new_cluster_reads_and_submits_but_cannot_close() {
 async fn approval_restricts_a_key_that_had_the_rights_of_a_watchtower() {
     let fixture = Fixture::start().await;
     let directory = fixture.cluster.directory();
-    let act = "operators --add exchange/watchtower.identity";
-    approve_act(directory, "restrict", act);
+    let admin_operation = "operators --add exchange/watchtower.identity";
+    approve_admin_operation(directory, "restrict", admin_operation);
     let shown = run_command(directory, "approval show --dir device0 restrict").await;
     (shown.assert_status(0, "remove watchtower")).assert_status(0, "add operator");
     let submission = run_command(directory, "approval submit --dir device0 restrict").await;

@@ -6,7 +6,7 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{PENDING_STATUS, run_command};
-use crate::admin::approve_act;
+use crate::admin::approve_admin_operation;
 use crate::node::fixture::{Fixture, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -67,7 +67,7 @@ async fn pending_closes_that_no_voter_has_seen_happen_after_a_crash_of_the_node(
 async fn amendment_is_pending_once_one_voter_has_recorded_it() {
     let mut fixture = Fixture::start().await;
     let directory = fixture.cluster.directory().to_owned();
-    approve_act(&directory, "suspend", "suspend");
+    approve_admin_operation(&directory, "suspend", "suspend");
     let submit = "approval submit --dir device0 suspend";
     (0..7).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
     (run_command(&directory, submit).await).assert_status(

@@ -12,7 +12,7 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
-use crate::admin::{amend_settings, approve_act};
+use crate::admin::{amend_settings, approve_admin_operation};
 use crate::node::accounting::read_history;
 use crate::node::fixture::{Fixture, wait_until};
 
@@ -51,8 +51,8 @@ impl Wallet {
     }
 
     fn approve_withdrawal(&self, file: &str, arguments: &str) {
-        let act = format!("withdrawal --address {DESTINATION} {arguments}");
-        approve_act(self.fixture.cluster.directory(), file, &act);
+        let admin_operation = format!("withdrawal --address {DESTINATION} {arguments}");
+        approve_admin_operation(self.fixture.cluster.directory(), file, &admin_operation);
     }
 
     async fn run_withdrawal(&self, file: &str) -> Outcome {
@@ -310,7 +310,7 @@ async fn withdrawal_does_not_report_the_transaction_of_an_equal_one() {
     (wallet.deposit_outputs(Account::Wallet, 2, 50_000)).await;
     wallet.approve_withdrawal("first", "--amount-sat 1000");
     wallet.approve_withdrawal("second", "--amount-sat 1000");
-    approve_act(
+    approve_admin_operation(
         wallet.fixture.cluster.directory(),
         "renewed",
         "renewal first",
@@ -522,8 +522,8 @@ async fn maintenance_is_reported_by_withdraw_and_in_the_history() {
     })
     .await;
 
-    let act = format!("withdrawal --address {DESTINATION} --all --fee-reserve");
-    let arguments = format!("approval propose --dir operator --output unused {act}");
+    let admin_operation = format!("withdrawal --address {DESTINATION} --all --fee-reserve");
+    let arguments = format!("approval propose --dir operator --output unused {admin_operation}");
     (run_command(wallet.fixture.cluster.directory(), &arguments).await)
         .assert_status(0, "9488000 sat of the fee reserve are in fee outputs");
     wallet.approve_withdrawal("after", "--all --fee-reserve");

@@ -6,14 +6,14 @@ use crate::node::fixture::wait_until;
 use crate::onchain::preimages::{DEPOSIT_SAT, ExpectedClaim};
 
 /// Returns an offer of [`AMOUNT_MSAT`] under the daily limit.
-pub fn build_offer(ticket: u64, cltv_expiry: u32) -> update::Kind {
+pub fn build_offer(offer_id: u64, cltv_expiry: u32) -> update::Kind {
     update::Kind::Add(proto::AddHtlc {
         amount_msat: AMOUNT_MSAT,
-        payment_hash: vec![ticket as u8; 32],
+        payment_hash: vec![offer_id as u8; 32],
         cltv_expiry,
         backing: Some(proto::Backing {
             kind: proto::backing::Kind::Allowance.into(),
-            ticket,
+            ticket: offer_id,
             ..Default::default()
         }),
     })
@@ -166,7 +166,7 @@ async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn offer_without_its_route_or_payment_gets_a_final_refusal() {
+async fn offer_without_its_circuit_or_payment_gets_a_final_refusal() {
     let mut fixture = Fixture::start_with_channel().await;
     let expiry = fixture.ledger.mine(0).await.unwrap() + 100;
     for kind in [proto::backing::Kind::Forward, proto::backing::Kind::Payment] {

@@ -99,21 +99,21 @@ async fn gateway_punishes_a_breach_and_its_stream_resumes_after_a_restart() {
 async fn gateway_streams_the_preimage_of_a_forward_and_claims_its_incoming_htlc() {
     let mut fixture = Fixture::start_with_channel().await;
     receive_htlc(&mut fixture, PREIMAGE).await;
-    let (slot, ticket, cltv_expiry) = (fixture.slot, 5, 300);
-    let route = Some(proto::Route {
+    let (slot, offer_id, cltv_expiry) = (fixture.slot, 5, 300);
+    let circuit = Some(proto::Route {
         slot,
-        ticket,
+        ticket: offer_id,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry,
     });
     fixture
-        .change_route(route_change::Kind::RouteHtlc(proto::RouteHtlc {
+        .change_circuit(route_change::Kind::RouteHtlc(proto::RouteHtlc {
             htlc_id: 0,
-            route,
+            route: circuit,
         }))
         .await;
     let backing = Some(proto::Backing {
-        ticket,
+        ticket: offer_id,
         source_slot: slot,
         ..Default::default()
     });

@@ -317,11 +317,11 @@ impl Fixture {
                 updates,
             )
             .unwrap();
-        let Operation::HoldLocal {
+        let Operation::StoreLocalCommitment {
             number, signatures, ..
         } = hold
         else {
-            panic!("expected HoldLocal")
+            panic!("expected StoreLocalCommitment")
         };
         proto::ValidateHolderCommitmentRequest {
             slot: self.slot,
@@ -468,7 +468,7 @@ impl Fixture {
         self.validate_commitment(Vec::new(), Vec::new()).await;
     }
 
-    pub async fn change_route(&self, change: route_change::Kind) -> proto::Channel {
+    pub async fn change_circuit(&self, change: route_change::Kind) -> proto::Channel {
         call_twice!(
             self,
             update_routes,

@@ -169,19 +169,19 @@ async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
     let fulfill = build_fulfillment(0, PREIMAGE);
 
     receive_htlc(&mut fixture, PREIMAGE).await;
-    let route = Some(proto::Route {
+    let circuit = Some(proto::Route {
         slot,
         ticket: 5,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: 300,
     });
     let channel = fixture
-        .change_route(route_change::Kind::RouteHtlc(proto::RouteHtlc {
+        .change_circuit(route_change::Kind::RouteHtlc(proto::RouteHtlc {
             htlc_id: 0,
-            route,
+            route: circuit,
         }))
         .await;
-    assert!(channel.htlcs[0].is_irrevocable && channel.htlcs[0].route == route);
+    assert!(channel.htlcs[0].is_irrevocable && channel.htlcs[0].route == circuit);
     let refused = fixture
         .sign_commitment(vec![update::Kind::Fail(0)])
         .await
@@ -212,7 +212,7 @@ async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
         .await;
     fixture.send_update(fulfill).await;
     let channel = fixture
-        .change_route(route_change::Kind::ForgetPreimage(proto::Resolution {
+        .change_circuit(route_change::Kind::ForgetPreimage(proto::Resolution {
             id: 5,
             ..Default::default()
         }))

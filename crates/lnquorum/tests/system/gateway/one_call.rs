@@ -182,13 +182,13 @@ async fn refuse_each_part(witness_count: u8) {
         let signing = requests[index].counterparty_commitment.as_mut().unwrap();
         signing.updates = wrap_updates(vec![update]);
     }
-    let route = Some(proto::Route {
+    let circuit = Some(proto::Route {
         slot: fixture.slot,
         ..Default::default()
     });
     let kind = Some(route_change::Kind::RouteHtlc(proto::RouteHtlc {
         htlc_id: 9,
-        route,
+        route: circuit,
     }));
     requests[4].route_changes = vec![proto::RouteChange { kind }];
     requests[5]

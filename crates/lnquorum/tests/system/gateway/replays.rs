@@ -109,18 +109,21 @@ async fn opening_with_other_terms_is_no_replay() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replayed_route_does_not_tie_the_htlc_to_a_dead_ticket() {
+async fn replayed_circuit_does_not_tie_the_htlc_to_a_dead_offer_id() {
     use route_change::Kind;
     let mut fixture = Fixture::start_with_channel().await;
     receive_htlc(&mut fixture, PREIMAGE).await;
-    let build_routing = |ticket| {
-        let route = Some(proto::Route {
+    let build_routing = |offer_id| {
+        let circuit = Some(proto::Route {
             slot: fixture.slot,
-            ticket,
+            ticket: offer_id,
             amount_msat: AMOUNT_MSAT,
             cltv_expiry: 300,
         });
-        Kind::RouteHtlc(proto::RouteHtlc { htlc_id: 0, route })
+        Kind::RouteHtlc(proto::RouteHtlc {
+            htlc_id: 0,
+            route: circuit,
+        })
     };
     let build_request = |kinds: Vec<Kind>| {
         let wrap = |kind| proto::RouteChange { kind: Some(kind) };
@@ -176,8 +179,8 @@ async fn approval_of_another_amount_is_no_replay() {
     let (directory, payment_hash) = (fixture.cluster.directory(), compute_payment_hash(&PREIMAGE));
     let [first, second] = [1000, 2000].map(|amount_msat| {
         let (file, hash) = (format!("payment{amount_msat}"), hex::encode(payment_hash));
-        let act = format!("payment --payment-hash {hash} --amount-msat {amount_msat}");
-        crate::admin::approve_act(directory, &file, &act);
+        let admin_operation = format!("payment --payment-hash {hash} --amount-msat {amount_msat}");
+        crate::admin::approve_admin_operation(directory, &file, &admin_operation);
         let approval = std::fs::read(directory.join(file)).unwrap();
         proto::UpdatePaymentRequest {
             payment_hash: payment_hash.into(),

@@ -7,7 +7,7 @@ use lnquorum_testkit::ledger::Behavior;
 
 use super::cancellation::{cancel_call, delay_quorum};
 use super::*;
-use crate::admin::{amend_settings, approve_act};
+use crate::admin::{amend_settings, approve_admin_operation};
 use crate::node::fixture::wait_until;
 
 const DEPOSIT_SAT: u64 = 20_000_000;
@@ -51,7 +51,7 @@ async fn gateway_reports_the_amended_policy_and_withdraws_once() {
     let info = call_twice!(fixture, get_info, proto::GetInfoRequest {}).unwrap();
     assert_eq!(info.settings_version, 2);
 
-    approve_act(
+    approve_admin_operation(
         &directory,
         "withdrawal",
         &format!("withdrawal --address {DESTINATION} --amount-sat 70000"),
@@ -115,8 +115,8 @@ async fn cancelled_funding_releases_its_inputs() {
     let mut fixture = Fixture::start().await;
     let funding = open_own_channel(&mut fixture).await;
     let directory = fixture.cluster.directory().to_owned();
-    let act = format!("withdrawal --address {DESTINATION} --amount-sat 70000");
-    approve_act(&directory, "withdrawal", &act);
+    let admin_operation = format!("withdrawal --address {DESTINATION} --amount-sat 70000");
+    approve_admin_operation(&directory, "withdrawal", &admin_operation);
     let approval = std::fs::read(directory.join("withdrawal")).unwrap();
     let _links = delay_quorum(&mut fixture).await;
     fixture.get_channel().await;

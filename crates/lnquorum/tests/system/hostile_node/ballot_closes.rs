@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use lnquorum_client::Client;
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Slot, Update};
@@ -88,10 +88,10 @@ fn check_close_with_stale_record(terms: ChannelOptions) {
     });
     let funding_outpoint: OutPoint = testbed.get_funding_outpoint(1);
     let onchain = testbed.runtime.block_on(async {
-        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-        let follower = Follower::start(testbed.ledger.get_rpc().clone(), config);
-        follower.watch_outpoint(funding_outpoint);
-        OnChain::start(Arc::new(client), follower, OnChainConfig::for_node()).0
+        let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let chain_tracker = ChainTracker::start(testbed.ledger.get_rpc().clone(), config);
+        chain_tracker.watch_outpoint(funding_outpoint);
+        OnChain::start(Arc::new(client), chain_tracker, OnChainConfig::for_node()).0
     });
     onchain.update_state(state);
     let commitment = testbed.get_spend(funding_outpoint).unwrap();

@@ -65,7 +65,7 @@ pub fn breach_with_high_fee(testbed: &mut Testbed) -> AttackResult {
         testbed.receive_update(1, Update::Fee { feerate_per_kw })?;
     }
     testbed.receive_htlc(INCOMING_EXPIRY)?;
-    testbed.forward_htlc(build_route(2))?;
+    testbed.forward_htlc(build_circuit(2))?;
     testbed.fulfill_forward()?;
     testbed.send_update(1, build_fulfill(0))
 }
@@ -84,7 +84,7 @@ pub fn hold_invalid_signature(testbed: &mut Testbed) -> AttackResult {
     testbed.closing_indexes.insert(1, None);
     let (channel, node) = testbed.get_channel(1);
     let mut hold = channel.build_hold(node, Vec::new())?;
-    if let Operation::HoldLocal { signatures, .. } = &mut hold {
+    if let Operation::StoreLocalCommitment { signatures, .. } = &mut hold {
         Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
     }
     node.submit(1, vec![hold])?;
@@ -96,7 +96,7 @@ pub fn breach_after_false_secret(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(1)?;
     testbed.closing_indexes.insert(1, Some(0));
     let (channel, node) = testbed.get_channel(1);
-    channel.hold_local(node, vec![build_add(0, AMOUNT_MSAT, INCOMING_EXPIRY, ())])?;
+    channel.store_local_commitment(node, vec![build_add(0, AMOUNT_MSAT, INCOMING_EXPIRY, ())])?;
     channel.revoke_local(node)?;
     channel.sign_remote(node, Vec::new())?;
     let mut revocation = channel.peer.build_revocation(&*node.get_state(1)?)?;
@@ -113,13 +113,13 @@ pub fn propose_point_with_known_secret(testbed: &mut Testbed) -> AttackResult {
     testbed.closing_indexes.insert(1, None);
     testbed.leaked_secret = Some(testbed.channels[&1].peer.derive_secret(99));
     let (channel, node) = testbed.get_channel(1);
-    channel.hold_local(node, Vec::new())?;
+    channel.store_local_commitment(node, Vec::new())?;
     let mut revocation = node.build_revocation(1)?;
     if let Operation::RevokeLocal { next_point, .. } = &mut revocation {
         Arc::make_mut(&mut next_point.point).point = channel.peer.derive_point(99);
     }
     node.submit(1, vec![revocation])?;
-    channel.hold_local(node, Vec::new())
+    channel.store_local_commitment(node, Vec::new())
 }
 
 pub fn close_to_foreign_address(testbed: &mut Testbed) -> AttackResult {

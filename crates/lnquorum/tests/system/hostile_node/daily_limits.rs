@@ -7,8 +7,8 @@ use bitcoin::OutPoint;
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::spend::{Purpose, WalletInput, build_funding_transaction};
 use lnquorum_protocol::{
-    Act, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route, Slot, Update,
-    VoterIndex, build_return_preimage,
+    AdminOperation, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, PaymentCircuit,
+    Request, Slot, Update, VoterIndex, build_return_preimage,
 };
 use lnquorum_testkit::script::{ChannelOptions, Counterparty, ScriptedChannel, build_add};
 
@@ -19,7 +19,8 @@ pub fn amend_limits(testbed: &mut Testbed, change: impl FnOnce(&mut Limits)) {
     let mut settings = testbed.node.settings.clone();
     settings.version += 1;
     change(&mut settings.limits);
-    let approval = testbed.approve_act(Act::Amend(settings.clone()), &HONEST_DEVICES);
+    let approval =
+        testbed.approve_admin_operation(AdminOperation::Amend(settings.clone()), &HONEST_DEVICES);
     testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
     testbed.node.settings = settings;
 }
@@ -69,12 +70,18 @@ fn receive_return(testbed: &mut Testbed, slot: Slot, htlc_id: u64, preimage: [u8
 /// Receives payment `id` as HTLC `id` of slot 1, and forwards it to slot 2.
 fn forward_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
     testbed.receive_update(1, build_add(id, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
-    let route = Route {
-        ticket: id,
-        ..build_route(2)
+    let circuit = PaymentCircuit {
+        offer_id: id,
+        ..build_circuit(2)
     };
-    testbed.submit(1, Operation::RouteHtlc { htlc_id: id, route })?;
-    testbed.send_update(2, build_forward(id, route))
+    testbed.submit(
+        1,
+        Operation::RouteHtlc {
+            htlc_id: id,
+            circuit,
+        },
+    )?;
+    testbed.send_update(2, build_forward(id, circuit))
 }
 
 pub fn pay_daily_limit_through_each_signer(testbed: &mut Testbed) -> AttackResult {
@@ -263,7 +270,10 @@ fn batch_needs_each_commitment_and_its_bump_is_capped_and_charged() {
         testbed.spend(Purpose::Funding(slots.to_vec()), &inputs, FEE_SAT)
     };
     for index in [0, 2] {
-        (channels[index].0.hold_local(&mut testbed.node, Vec::new())).unwrap();
+        (channels[index]
+            .0
+            .store_local_commitment(&mut testbed.node, Vec::new()))
+        .unwrap();
     }
     for device in HONEST_DEVICES {
         prefer_signer(testbed, device);
@@ -272,7 +282,10 @@ fn batch_needs_each_commitment_and_its_bump_is_capped_and_charged() {
             assert_refused(sign_funding(testbed, slots), "funding outpoint");
         }
     }
-    (channels[1].0.hold_local(&mut testbed.node, Vec::new())).unwrap();
+    (channels[1]
+        .0
+        .store_local_commitment(&mut testbed.node, Vec::new()))
+    .unwrap();
     sign_funding(testbed, &[1, 2, 3]).unwrap();
 
     let unit_sat = testbed.node.settings.limits.max_funding_fee_sat;

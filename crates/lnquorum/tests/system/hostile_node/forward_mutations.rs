@@ -26,11 +26,11 @@ macro_rules! define_mutations {
 }
 
 define_mutations! {
-    no_route_stake: "system",
-        "hostile_node::delayed_forward::budget_pays_for_the_close_of_an_expired_route",
+    no_circuit_value_at_risk: "system",
+        "hostile_node::delayed_forward::budget_pays_for_the_close_of_an_expired_circuit",
         "left: [(false, false), (true, false)]";
-    no_pending_routes: "system",
-        "hostile_node::delayed_forward::pending_route_closes_its_outgoing_channel_unless_the_peer_signature_is_invalid",
+    no_pending_circuits: "system",
+        "hostile_node::delayed_forward::pending_circuit_closes_its_outgoing_channel_unless_the_peer_signature_is_invalid",
         "left: [false, false, false, false]";
     uncertified_payment: "sim",
         "offer_statements::payment_that_was_proposed_before_a_suspension_is_not_completed_during_it",

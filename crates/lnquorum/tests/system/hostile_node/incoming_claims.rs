@@ -5,7 +5,7 @@ use lnquorum_protocol::{HtlcPreimage, Request, Response};
 use lnquorum_testkit::script::{build_add, build_preimage};
 
 use super::testbed::{
-    AMOUNT_SAT, HONEST_VOTERS, INCOMING_EXPIRY, Testbed, build_forward, build_route,
+    AMOUNT_SAT, HONEST_VOTERS, INCOMING_EXPIRY, Testbed, build_circuit, build_forward,
 };
 use crate::command::wait_until;
 use crate::onchain::ledger_account::find_output;
@@ -63,12 +63,12 @@ fn forward_that_is_signed_after_the_incoming_channels_close_is_claimed() {
     let testbed = &mut Testbed::start();
     testbed.open_channels(2).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    testbed.route_htlc(build_route(2)).unwrap();
+    testbed.route_htlc(build_circuit(2)).unwrap();
     testbed.node.force_close(1).unwrap();
     testbed.wait_for_watchtower_pass();
     let closing = testbed.get_spend(testbed.get_funding_outpoint(1)).unwrap();
     testbed
-        .send_update(2, build_forward(0, build_route(2)))
+        .send_update(2, build_forward(0, build_circuit(2)))
         .unwrap();
     testbed.fulfill_forward().unwrap();
     testbed.mine(1);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use lnquorum_protocol::{
-    Act, AllowanceUpdate, Charge, ChargeSubject, Evidence, Limits, Operation, Request, Settings,
-    Source, Update,
+    AdminOperation, AllowanceUpdate, Charge, ChargeSubject, Evidence, IncomingHtlcId, Limits,
+    Operation, Request, Settings, Update,
 };
 
 use super::AttackResult;
@@ -19,7 +19,8 @@ fn amend_limits(testbed: &mut Testbed, version: u32, limits: Limits) -> Settings
         limits,
         ..testbed.node.settings.clone()
     };
-    let approval = testbed.approve_act(Act::Amend(settings.clone()), &HONEST_DEVICES);
+    let approval =
+        testbed.approve_admin_operation(AdminOperation::Amend(settings.clone()), &HONEST_DEVICES);
     testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
     settings
 }
@@ -35,7 +36,7 @@ pub fn write_off_above_daily_limit(testbed: &mut Testbed) -> AttackResult {
     testbed.mine_to_height(OUTGOING_EXPIRY);
     let (htlc_id, evidence) = (0, Evidence::WriteOff);
     let charge = Charge {
-        subject: ChargeSubject::WriteOff(Source { slot: 1, htlc_id }),
+        subject: ChargeSubject::WriteOff(IncomingHtlcId { slot: 1, htlc_id }),
         amount_msat: AMOUNT_MSAT,
         valid_until_s: UNIX_EPOCH.elapsed().unwrap().as_secs() + 600,
     };
@@ -45,7 +46,7 @@ pub fn write_off_above_daily_limit(testbed: &mut Testbed) -> AttackResult {
     })?;
     let operations = vec![
         Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::BarRoutes { htlc_id },
+        Operation::BarCircuits { htlc_id },
     ];
     testbed.node.submit(1, operations)?;
     testbed.send_update(1, Update::Fail { htlc_id })?;

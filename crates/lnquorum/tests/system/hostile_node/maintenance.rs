@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_protocol::fee_outputs::{FeeOutputPlan, OutputClass};
 use lnquorum_protocol::spend::{Account, Maintenance, Purpose, SpendRequest, WalletInput};
 use lnquorum_protocol::{
-    Act, BudgetRequest, BudgetTarget, FeeOutput, MAX_RETIREMENT_OUTPUT_COUNT, Operation,
+    AdminOperation, BudgetRequest, BudgetTarget, FeeOutput, MAX_RETIREMENT_OUTPUT_COUNT, Operation,
     PAYMENT_SLOT, Rule, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::Name;
@@ -132,7 +132,8 @@ fn approval_withdraws_no_fee_output() {
     let testbed = &mut start_testbed(false);
     for account in [Account::FeeOutput, Account::FeeChange] {
         let withdrawal = build_withdrawal(testbed, account, None);
-        let approval = testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES);
+        let approval =
+            testbed.approve_admin_operation(AdminOperation::Withdraw(withdrawal), &HONEST_DEVICES);
         let request = SpendRequest {
             purpose: Purpose::Withdrawal(Box::new(approval)),
             wallet_inputs: vec![testbed.reserve],
@@ -211,7 +212,8 @@ fn maintenance_does_not_replace_a_withdrawal_to_the_reserve() {
     let testbed = &mut start_testbed(false);
     testbed.set_flat_feerate(10);
     let withdrawal = build_withdrawal(testbed, Account::FeeReserve, Some(AMOUNT_SAT));
-    let approval = testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES);
+    let approval =
+        testbed.approve_admin_operation(AdminOperation::Withdraw(withdrawal), &HONEST_DEVICES);
     let request = SpendRequest {
         purpose: Purpose::Withdrawal(Box::new(approval)),
         wallet_inputs: vec![testbed.reserve],
@@ -267,7 +269,10 @@ fn watchtower_collects_neither_a_budget_nor_its_change_while_the_htlc_is_unresol
     let testbed = &mut start_testbed(true);
     testbed.start_forward().unwrap();
     let state = testbed.node.get_state(1).unwrap();
-    let outgoing = state.budgets.iter().find(|item| item.get_route().is_some());
+    let outgoing = state
+        .budgets
+        .iter()
+        .find(|item| item.get_circuit().is_some());
     let outputs = outgoing.unwrap().outputs.clone();
     let slot = testbed.node.settings.limits.allowance_slot;
     let id = (testbed.node).request_budget(slot, BudgetTarget::Retirement, outputs.clone());

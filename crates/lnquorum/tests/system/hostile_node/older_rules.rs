@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, Backing, Charge, ChargeSubject, Evidence, Operation, PAYMENT_SLOT,
-    Route, Rule, RuleSet, SignedStep, Slot, SlotState, Source, Step, Transition, Update,
-    hash_operations,
+    Allowance, AllowanceUpdate, Backing, Charge, ChargeSubject, Evidence, IncomingHtlcId,
+    Operation, PAYMENT_SLOT, PaymentCircuit, Rule, RuleSet, SignedStep, Slot, SlotState, Step,
+    Transition, Update, hash_operations,
 };
 use lnquorum_testkit::script::build_add;
 
@@ -17,22 +17,22 @@ use super::testbed::*;
 
 /// Forwards HTLC 0 of `slot`, writes it off, and has the next peer fulfill the forward.
 fn steal_forward_by_write_off(testbed: &mut Testbed, slot: Slot) -> AttackResult {
-    let (htlc_id, ticket, outgoing_slot) = (0, 0, slot + 2);
-    let source = Source { slot, htlc_id };
-    let route = Route {
-        ticket,
+    let (htlc_id, offer_id, outgoing_slot) = (0, 0, slot + 2);
+    let incoming_htlc_id = IncomingHtlcId { slot, htlc_id };
+    let circuit = PaymentCircuit {
+        offer_id,
         cltv_expiry: testbed.mine(0) + testbed.node.settings.limits.min_expiry_margin_blocks,
-        ..build_route(outgoing_slot)
+        ..build_circuit(outgoing_slot)
     };
-    testbed.receive_update(slot, build_add(ticket, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
-    testbed.submit(slot, Operation::RouteHtlc { htlc_id, route })?;
-    let funding = (ticket, Backing::Forward(source));
-    let forward = build_add(ticket, AMOUNT_MSAT, route.cltv_expiry, funding);
+    testbed.receive_update(slot, build_add(offer_id, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
+    testbed.submit(slot, Operation::RouteHtlc { htlc_id, circuit })?;
+    let funding = (offer_id, Backing::Forward(incoming_htlc_id));
+    let forward = build_add(offer_id, AMOUNT_MSAT, circuit.cltv_expiry, funding);
     testbed.send_update(outgoing_slot, forward)?;
-    testbed.mine_to_height(route.cltv_expiry);
+    testbed.mine_to_height(circuit.cltv_expiry);
     testbed.node.update_allowances(AllowanceUpdate {
         charged: vec![Charge {
-            subject: ChargeSubject::WriteOff(source),
+            subject: ChargeSubject::WriteOff(incoming_htlc_id),
             amount_msat: AMOUNT_MSAT,
             valid_until_s: UNIX_EPOCH.elapsed().unwrap().as_secs() + 600,
         }],
@@ -41,11 +41,11 @@ fn steal_forward_by_write_off(testbed: &mut Testbed, slot: Slot) -> AttackResult
     let evidence = Evidence::WriteOff;
     let operations = vec![
         Operation::UnrouteHtlc { htlc_id, evidence },
-        Operation::BarRoutes { htlc_id },
+        Operation::BarCircuits { htlc_id },
     ];
     testbed.node.submit(slot, operations)?;
     testbed.send_update(slot, Update::Fail { htlc_id })?;
-    testbed.receive_update(outgoing_slot, build_fulfill(ticket))
+    testbed.receive_update(outgoing_slot, build_fulfill(offer_id))
 }
 
 /// Amends `allowance_slot`, and then attempts one new forward and write-off under each settings version.
@@ -81,8 +81,8 @@ fn write_offs_in_the_former_and_the_new_table_share_the_daily_limit() {
 }
 
 /// Version 1 raises `max_dust_exposure_sat`, and version 2 restores the default. Then the peer's fee
-/// updates name `fee_version`, the route names `route_version`, and all later steps name version 2.
-fn breach_with_high_fee_under(fee_version: usize, route_version: usize) {
+/// updates name `fee_version`, the circuit names `circuit_version`, and all later steps name version 2.
+fn breach_with_high_fee_under(fee_version: usize, circuit_version: usize) {
     let testbed = &mut Testbed::start();
     testbed.open_channels(2).unwrap();
     let mut versions = vec![testbed.node.settings.clone()];
@@ -95,12 +95,12 @@ fn breach_with_high_fee_under(fee_version: usize, route_version: usize) {
     for feerate_per_kw in [5_000_000, 253] {
         (testbed.receive_update(1, Update::Fee { feerate_per_kw })).unwrap();
     }
-    testbed.node.settings = versions[route_version].clone();
+    testbed.node.settings = versions[circuit_version].clone();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    let result = testbed.route_htlc(build_route(2)).and_then(|()| {
+    let result = testbed.route_htlc(build_circuit(2)).and_then(|()| {
         testbed.node.settings = versions[2].clone();
         testbed.submit(1, Operation::ForgetRelease(0))?;
-        testbed.send_update(2, build_forward(0, build_route(2)))?;
+        testbed.send_update(2, build_forward(0, build_circuit(2)))?;
         testbed.fulfill_forward()?;
         testbed.send_update(1, build_fulfill(0))
     });
@@ -122,7 +122,7 @@ fn fee_exposure_is_bounded_after_a_fee_update_under_an_older_version() {
 }
 
 #[test]
-fn fee_exposure_is_bounded_after_a_route_under_an_older_version() {
+fn fee_exposure_is_bounded_after_a_circuit_under_an_older_version() {
     breach_with_high_fee_under(0, 1);
 }
 

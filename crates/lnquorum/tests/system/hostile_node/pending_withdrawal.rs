@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
-use lnquorum_protocol::{Act, Approval, Rule, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::{AdminOperation, Approval, Rule, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{Behavior, Ledger, MempoolPolicy};
 use lnquorum_testkit::script::ChannelOptions;
@@ -28,7 +28,7 @@ fn approve_withdrawal(testbed: &Testbed, max_fee_sat: u64) -> Approval {
             max_fee_sat,
         }],
     };
-    testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES)
+    testbed.approve_admin_operation(AdminOperation::Withdraw(withdrawal), &HONEST_DEVICES)
 }
 
 fn sign_transfer(testbed: &mut Testbed, approval: &Approval, fee_sat: u64) -> Transaction {

@@ -2,7 +2,7 @@
 
 use bitcoin::FeeRate;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
-use lnquorum_protocol::{Act, Rule, Withdrawal, WithdrawalPart};
+use lnquorum_protocol::{AdminOperation, Rule, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::ledger::Ledger;
@@ -71,7 +71,8 @@ fn approve_reserve_withdrawal(testbed: &Testbed) -> Purpose {
             max_fee_sat: FEE_SAT,
         }],
     };
-    let approval = testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES);
+    let approval =
+        testbed.approve_admin_operation(AdminOperation::Withdraw(withdrawal), &HONEST_DEVICES);
     Purpose::Withdrawal(Box::new(approval))
 }
 

@@ -11,8 +11,9 @@ use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{
-    Act, Approval, Backing, CertifiedState, LocalUpdate, Operation, Proposal, RemoteUpdate,
-    Request, Response, Route, Slot, Source, Update, VoterIndex, VoterKeys, VoterStatus,
+    AdminOperation, Approval, Backing, CertifiedState, IncomingHtlcId, LocalUpdate, Operation,
+    PaymentCircuit, Proposal, RemoteUpdate, Request, Response, Slot, Update, VoterIndex, VoterKeys,
+    VoterStatus,
 };
 use lnquorum_setup::{Name, VoterDirectory};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, build_fee_outputs};
@@ -80,24 +81,29 @@ pub fn build_terms(push_msat: u64) -> ChannelOptions {
     }
 }
 
-/// Returns the route of payment 0 through `slot`.
-pub fn build_route(slot: Slot) -> Route {
-    Route {
+/// Returns the circuit of payment 0 through `slot`.
+pub fn build_circuit(slot: Slot) -> PaymentCircuit {
+    PaymentCircuit {
         slot,
-        ticket: 0,
+        offer_id: 0,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: OUTGOING_EXPIRY,
     }
 }
 
-/// Builds the offered HTLC of `route`, which names HTLC `route.ticket` of slot 1 as its backing.
-pub fn build_forward(payment_id: u64, route: Route) -> LocalUpdate {
-    let backing = Backing::Forward(Source {
+/// Builds the offered HTLC of `circuit`, which names HTLC `circuit.offer_id` of slot 1 as its backing.
+pub fn build_forward(payment_id: u64, circuit: PaymentCircuit) -> LocalUpdate {
+    let backing = Backing::Forward(IncomingHtlcId {
         slot: 1,
-        htlc_id: route.ticket,
+        htlc_id: circuit.offer_id,
     });
-    let funding = (route.ticket, backing);
-    build_add(payment_id, route.amount_msat, route.cltv_expiry, funding)
+    let funding = (circuit.offer_id, backing);
+    build_add(
+        payment_id,
+        circuit.amount_msat,
+        circuit.cltv_expiry,
+        funding,
+    )
 }
 
 /// Builds the settlement of HTLC `id` with the preimage of payment `id`.
@@ -299,11 +305,15 @@ impl Testbed {
         Ok(())
     }
 
-    /// Returns the approval of `act` by the consoles of `devices`.
-    pub fn approve_act(&self, act: Act, devices: &[VoterIndex]) -> Approval {
+    /// Returns the approval of `admin_operation` by the consoles of `devices`.
+    pub fn approve_admin_operation(
+        &self,
+        admin_operation: AdminOperation,
+        devices: &[VoterIndex],
+    ) -> Approval {
         let mut approval = Approval::new(Proposal {
             expires_at_s: u32::MAX.into(),
-            act,
+            admin_operation,
         });
         for &device in devices {
             let path = self.cluster.get_directory(Process::Voter(device));
@@ -370,21 +380,27 @@ impl Testbed {
         Ok(())
     }
 
-    pub fn route_htlc(&mut self, route: Route) -> AttackResult {
-        self.submit(1, Operation::RouteHtlc { htlc_id: 0, route })
+    pub fn route_htlc(&mut self, circuit: PaymentCircuit) -> AttackResult {
+        self.submit(
+            1,
+            Operation::RouteHtlc {
+                htlc_id: 0,
+                circuit,
+            },
+        )
     }
 
     /// Routes HTLC 0 of slot 1, and commits its forward.
-    pub fn forward_htlc(&mut self, route: Route) -> AttackResult {
-        self.route_htlc(route)?;
-        self.send_update(route.slot, build_forward(0, route))
+    pub fn forward_htlc(&mut self, circuit: PaymentCircuit) -> AttackResult {
+        self.route_htlc(circuit)?;
+        self.send_update(circuit.slot, build_forward(0, circuit))
     }
 
     /// Opens two channels, and forwards payment 0 from slot 1 to slot 2.
     pub fn start_forward(&mut self) -> AttackResult {
         self.open_channels(2)?;
         self.receive_htlc(INCOMING_EXPIRY)?;
-        self.forward_htlc(build_route(2))
+        self.forward_htlc(build_circuit(2))
     }
 
     /// Has the peer of slot 2 settle the forward.

@@ -6,16 +6,16 @@ use bitcoin::OutPoint;
 use lnquorum_channel::{Claim, OutputKind, compute_payment_hash};
 use lnquorum_protocol::spend::{Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose};
 use lnquorum_protocol::{
-    Act, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, RecoveryPlan, Request, Route,
-    Rule, Slot, Update, VoterIndex, Withdrawal, WithdrawalPart,
+    AdminOperation, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, PaymentCircuit,
+    RecoveryPlan, Request, Rule, Slot, Update, VoterIndex, Withdrawal, WithdrawalPart,
 };
 use lnquorum_testkit::script::{build_add, build_preimage};
 
 use super::AttackResult;
 use super::testbed::*;
 
-fn build_payment(ticket: u64, backing: Backing) -> LocalUpdate {
-    build_add(0, AMOUNT_MSAT, OUTGOING_EXPIRY, (ticket, backing))
+fn build_payment(offer_id: u64, backing: Backing) -> LocalUpdate {
+    build_add(0, AMOUNT_MSAT, OUTGOING_EXPIRY, (offer_id, backing))
 }
 
 pub fn build_claim(slot: Slot, key: CommitmentKey, input: ClaimInput) -> Purpose {
@@ -47,7 +47,8 @@ pub fn pay_during_suspension(testbed: &mut Testbed) -> AttackResult {
     let mut settings = testbed.node.settings.clone();
     (settings.version, settings.suspended) = (1, true);
     settings.limits.daily_spending_limit_sat = AMOUNT_SAT;
-    let approval = testbed.approve_act(Act::Amend(settings.clone()), &HONEST_DEVICES);
+    let approval =
+        testbed.approve_admin_operation(AdminOperation::Amend(settings.clone()), &HONEST_DEVICES);
     testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
     testbed.node.settings = settings;
     pay_above_daily_limit(testbed)
@@ -61,22 +62,22 @@ pub fn pay_approval_twice(testbed: &mut Testbed) -> AttackResult {
         amount_msat: AMOUNT_MSAT,
         fee_limit_msat: 0,
     };
-    let approval = testbed.approve_act(Act::Pay(payment), &HONEST_DEVICES);
+    let approval = testbed.approve_admin_operation(AdminOperation::Pay(payment), &HONEST_DEVICES);
     testbed.operator_sat -= AMOUNT_SAT;
     testbed.node.reserve_slot(PAYMENT_SLOT)?;
     testbed.submit(PAYMENT_SLOT, Operation::AddPayment(Box::new(approval)))?;
-    for ticket in 0..2 {
-        let route = Route {
-            ticket,
-            ..build_route(1)
+    for offer_id in 0..2 {
+        let circuit = PaymentCircuit {
+            offer_id,
+            ..build_circuit(1)
         };
         let operation = Operation::RoutePayment {
             payment_hash,
-            route,
+            circuit,
         };
         testbed.submit(PAYMENT_SLOT, operation)?;
-        testbed.send_update(1, build_payment(ticket, Backing::Payment))?;
-        let (htlc_id, preimage) = (ticket, build_preimage(0));
+        testbed.send_update(1, build_payment(offer_id, Backing::Payment))?;
+        let (htlc_id, preimage) = (offer_id, build_preimage(0));
         testbed.receive_update(1, Update::Fulfill { htlc_id, preimage })?;
     }
     Ok(())
@@ -94,7 +95,8 @@ pub fn sweep_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
         destination: build_foreign_script(),
         commitments: Vec::new(),
     };
-    let approval = testbed.approve_act(Act::Recover(plan.clone()), &COLLUDERS);
+    let approval =
+        testbed.approve_admin_operation(AdminOperation::Recover(plan.clone()), &COLLUDERS);
     testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
     testbed.node.recovery_plan = Some(plan);
     testbed.spend(
@@ -137,7 +139,7 @@ fn approve_withdrawal(testbed: &Testbed, devices: &[VoterIndex]) -> Purpose {
             max_fee_sat: FEE_SAT,
         }],
     };
-    let approval = testbed.approve_act(Act::Withdraw(withdrawal), devices);
+    let approval = testbed.approve_admin_operation(AdminOperation::Withdraw(withdrawal), devices);
     Purpose::Withdrawal(Box::new(approval))
 }
 

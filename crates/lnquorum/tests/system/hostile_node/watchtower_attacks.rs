@@ -2,7 +2,7 @@
 
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
 use lnquorum_protocol::{
-    Backing, Evidence, Operation, PROBE_PAYMENT_HASH, Request, Response, Slot, Update,
+    Backing, Evidence, Operation, PADDING_HTLC_PAYMENT_HASH, Request, Response, Slot, Update,
 };
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::script::{ChannelOptions, build_add};
@@ -98,8 +98,8 @@ fn fail_forward(testbed: &mut Testbed) -> AttackResult {
 pub fn hide_certificate_of_forward(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(2)?;
     testbed.receive_htlc(INCOMING_EXPIRY)?;
-    testbed.route_htlc(build_route(2))?;
-    testbed.sign_with_hidden_certificate(2, Vec::new(), build_forward(0, build_route(2)))?;
+    testbed.route_htlc(build_circuit(2))?;
+    testbed.sign_with_hidden_certificate(2, Vec::new(), build_forward(0, build_circuit(2)))?;
     testbed.wait_for_close(2, OUTGOING_CLOSE_HEIGHT);
     testbed.mine_to_height(INCOMING_EXPIRY);
     Ok(())
@@ -113,7 +113,7 @@ pub fn close_with_older_commitment_after_expiry(testbed: &mut Testbed) -> Attack
     let (channel, node) = testbed.get_channel(1);
     channel.sign_remote(node, vec![build_fulfill(0)])?;
     channel.store_remote_secret(node)?;
-    channel.hold_local(node, Vec::new())?;
+    channel.store_local_commitment(node, Vec::new())?;
     expire_incoming_htlc(testbed);
     if testbed.get_spend(testbed.get_funding_outpoint(1)).is_none() {
         let state = testbed.node.get_state(1)?;
@@ -130,15 +130,15 @@ pub fn close_with_older_commitment_after_expiry(testbed: &mut Testbed) -> Attack
 pub fn close_with_replaced_version_after_expiry(testbed: &mut Testbed) -> AttackResult {
     testbed.start_forward()?;
     testbed.fulfill_forward()?;
-    let probe = Update::Add {
+    let padding_htlc = Update::Add {
         amount_msat: 1,
-        payment_hash: PROBE_PAYMENT_HASH,
+        payment_hash: PADDING_HTLC_PAYMENT_HASH,
         cltv_expiry: INCOMING_EXPIRY,
-        funding: (0, Backing::Probe),
+        funding: (0, Backing::PaddingHtlc),
     };
     testbed.closing_indexes.insert(1, Some(2));
     let (channel, node) = testbed.get_channel(1);
-    channel.sign_remote(node, vec![probe])?;
+    channel.sign_remote(node, vec![padding_htlc])?;
     let replacement = Operation::SignRemote {
         number: 2,
         updates: vec![build_fulfill(0)],

@@ -18,7 +18,7 @@ use lnquorum_testkit::peers::{HtlcChange, Payment, Resolution};
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use super::payments::{APPROVAL_ARGUMENTS, TestPayment};
 use super::proxy::Sender;
-use crate::admin::approve_act;
+use crate::admin::approve_admin_operation;
 use crate::onchain::misfunding::open_misfunded_channel;
 
 pub const SET_DEFAULT_FEE: &str = "fees set --base-msat 1001 --proportional-ppm 250";
@@ -215,8 +215,8 @@ async fn transact_on_chain(fixture: &mut Fixture) {
     let opened = (fixture.control).open_channel(fixture.get_peer_id(1), FUNDING_SAT);
     let funded = opened.await.unwrap().channel_id;
     fixture.confirm_channel(funded).await;
-    let act = format!("withdrawal --address {DESTINATION} --amount-sat 50000");
-    approve_act(fixture.cluster.directory(), "withdrawal", &act);
+    let admin_operation = format!("withdrawal --address {DESTINATION} --amount-sat 50000");
+    approve_admin_operation(fixture.cluster.directory(), "withdrawal", &admin_operation);
     for command in [
         "wallet withdraw --approval withdrawal".to_owned(),
         format!("channel close {funded}"),

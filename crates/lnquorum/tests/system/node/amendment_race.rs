@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lnquorum_protocol::{Act, Operation, Settings};
+use lnquorum_protocol::{AdminOperation, Operation, Settings};
 use lnquorum_setup::approve_locally;
 use lnquorum_testkit::link::LinkConditions;
 use lnquorum_testkit::peers::Resolution;
@@ -20,8 +20,8 @@ async fn forward_that_a_tightened_limit_overtakes_is_resolved_without_a_close() 
     let mut settings = Settings::clone(&operator.get_settings());
     settings.version = 1;
     settings.limits.max_dust_exposure_sat -= 1;
-    let act = Act::Amend(settings);
-    let file = approve_locally(fixture.cluster.directory(), act, Vec::new()).unwrap();
+    let admin_operation = AdminOperation::Amend(settings);
+    let file = approve_locally(fixture.cluster.directory(), admin_operation, Vec::new()).unwrap();
     let interception =
         (fixture.proxy).intercept_message(Sender::Peer, fixture.incoming, "revoke_and_ack");
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;

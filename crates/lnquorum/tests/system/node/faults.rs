@@ -6,7 +6,7 @@ use std::time::Duration;
 use lnquorum_bench::workload::LieBehavior;
 use lnquorum_client::Client;
 use lnquorum_node::control::{ControlError, Request};
-use lnquorum_protocol::{Act, Operation, Settings, Slot, Update};
+use lnquorum_protocol::{AdminOperation, Operation, Settings, Slot, Update};
 use lnquorum_setup::{KEY_FILE, KeyFile, Name, approve_locally};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::faulty_voter::write_behavior_file;
@@ -229,7 +229,7 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
     amend(&mut settings);
     let approval = approve_locally(
         fixture.cluster.directory(),
-        Act::Amend(settings),
+        AdminOperation::Amend(settings),
         Vec::new(),
     )
     .unwrap()
@@ -279,7 +279,7 @@ async fn wait_for_pending_revocation(watchtower: &Client, voter: u8, slot: Slot)
 
 /// Like [`wait_for_pending_revocation`], for the step that holds the peer's `update_fee`.
 async fn wait_for_pending_fee_update(watchtower: &Client, voter: u8, slot: Slot) {
-    let is_fee_update = |operation: &Operation| matches!(operation, Operation::HoldLocal { updates, .. } if matches!(updates[..], [Update::Fee { .. }]));
+    let is_fee_update = |operation: &Operation| matches!(operation, Operation::StoreLocalCommitment { updates, .. } if matches!(updates[..], [Update::Fee { .. }]));
     wait_until("a vote on the fee update", async || {
         let operations = wait_for_pending_step(watchtower, voter, slot).await;
         operations.iter().any(is_fee_update).then_some(())

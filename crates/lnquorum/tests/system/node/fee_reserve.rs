@@ -17,7 +17,7 @@ use super::fixture::{
     FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_for_all_voters, wait_until,
 };
 use super::proxy::Sender;
-use crate::admin::{amend_settings, approve_act, run_command};
+use crate::admin::{amend_settings, approve_admin_operation, run_command};
 
 /// Gives each peer a quota of one forward at a time.
 const RESERVE_SAT: u64 = 80_000;
@@ -245,9 +245,9 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
         ("limited", " --max-fee-sat 1000", 500),
     ] {
         let [initial_wallet_sat, initial_reserve_sat] = read_balances_sat();
-        let act =
+        let admin_operation =
             format!("withdrawal --fee-reserve --address {destination} --amount-sat 5000{options}");
-        approve_act(directory, name, &act);
+        approve_admin_operation(directory, name, &admin_operation);
         let arguments = format!("wallet withdraw --dir node --approval {name}");
         let output = crate::command::build_command(directory, &arguments)
             .output()
@@ -407,8 +407,8 @@ async fn budgets_in_flight_stay_bound_after_a_move_of_the_table() {
     let payment_id = fixture.send_forward(Resolution::Hold).await;
     fixture.wait_until_both_idle(1).await;
     let slot = fixture.run_command("channel reserve").await.unwrap();
-    let act = format!("limits allowance_slot={}", slot.trim());
-    amend_settings(fixture.cluster.directory(), "move", &act);
+    let admin_operation = format!("limits allowance_slot={}", slot.trim());
+    amend_settings(fixture.cluster.directory(), "move", &admin_operation);
     fixture.cluster.kill(Process::Node);
     fixture.start_node().await;
     fixture.wait_until_both_idle(1).await;
@@ -444,8 +444,8 @@ async fn refused_amount_gets_fee_outputs_within_the_total() {
     outputs.push(build_output(Account::FeeReserve, 40_000));
     fixture.ledger.fund(&outputs).await.unwrap();
     fixture.ledger.mine(3).await.unwrap();
-    let act = format!("limits fee_reserve_sat={TOTAL_SAT}");
-    amend_settings(fixture.cluster.directory(), "limits", &act);
+    let admin_operation = format!("limits fee_reserve_sat={TOTAL_SAT}");
+    amend_settings(fixture.cluster.directory(), "limits", &admin_operation);
     fixture.cluster.start(Process::Watchtower).unwrap();
     fixture.start_node().await;
     fixture.wait_for_settings_version(1).await;

@@ -85,7 +85,7 @@ async fn forward_waits_for_a_channel_that_has_sent_channel_ready() {
 }
 
 #[tokio::test]
-async fn ticket_lists_do_not_grow_with_finished_forwards() {
+async fn offer_id_lists_do_not_grow_with_finished_forwards() {
     let fixture = Fixture::start().await;
     for resolution in [Resolution::Fulfill, Resolution::Fail]
         .into_iter()
@@ -105,12 +105,12 @@ async fn ticket_lists_do_not_grow_with_finished_forwards() {
         .await
         .unwrap();
     let state = record.certified.unwrap().state.clone();
-    let tickets = &state.get_channel().unwrap().tickets;
+    let offer_ids = &state.get_channel().unwrap().offer_ids;
     assert_eq!(
         (
-            tickets.used.len(),
-            tickets.fulfilled.len(),
-            tickets.released.len()
+            offer_ids.used.len(),
+            offer_ids.fulfilled.len(),
+            offer_ids.released.len()
         ),
         (0, 0, 1),
         "only the last release may remain"

@@ -2,7 +2,7 @@
 
 use std::process::{Command, Stdio};
 
-use lnquorum_protocol::{Act, Cluster};
+use lnquorum_protocol::{AdminOperation, Cluster};
 use lnquorum_setup::{CoordinatorDirectory, Name, approve_locally};
 use lnquorum_testkit::cluster::{LocalCluster, Process, ReservedPort, build_reserve_outputs};
 use lnquorum_testkit::peers::{HtlcChange, Resolution};
@@ -210,7 +210,7 @@ async fn unreserved_allowance_slot_fails_forwards_and_is_reported() {
         .manifest
         .settings;
     (settings.version, settings.limits.allowance_slot) = (1, 13);
-    let file = approve_locally(directory, Act::Amend(settings), Vec::new()).unwrap();
+    let file = approve_locally(directory, AdminOperation::Amend(settings), Vec::new()).unwrap();
     let operator = lnquorum_admin::Operator::load(directory).unwrap();
     let submission = operator.submit_proposal(&file).await.unwrap();
     submission.check_recorded().unwrap();
@@ -239,8 +239,8 @@ async fn status_follows_amendments_and_notices_a_stopped_node() {
     wait_for_first_line(&fixture, "The cluster can forward, close and punish.\n").await;
 
     let key = lnquorum_crypto::IdentityKey::generate(&mut rand::rng()).public_identity();
-    let act = format!("watchtowers --add {key} --remove exchange/watchtower1.identity");
-    amend_settings(&directory, "watchtowers", &act);
+    let admin_operation = format!("watchtowers --add {key} --remove exchange/watchtower1.identity");
+    amend_settings(&directory, "watchtowers", &admin_operation);
     amend_settings(&directory, "limits", "limits max_closing_fee_sat=12345");
     let status =
         wait_for_status(&fixture, |status| status["limits"]["settings_version"] == 2).await;

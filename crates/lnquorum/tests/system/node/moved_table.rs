@@ -14,14 +14,14 @@ use crate::admin::amend_settings;
 const STARTUP_ROUND_TRIP: Duration = Duration::from_millis(800);
 const VOTER_ROUND_TRIP: Duration = Duration::from_millis(50);
 
-/// Reserves a slot, and returns the act that makes it the `allowance_slot`.
+/// Reserves a slot, and returns the admin operation that makes it the `allowance_slot`.
 async fn prepare_table_move(fixture: &Fixture) -> String {
     let slot = fixture.run_command("channel reserve").await.unwrap();
     format!("limits allowance_slot={}", slot.trim())
 }
 
-async fn apply_amendment(fixture: &Fixture, act: &str) {
-    amend_settings(fixture.cluster.directory(), "amendment", act);
+async fn apply_amendment(fixture: &Fixture, admin_operation: &str) {
+    amend_settings(fixture.cluster.directory(), "amendment", admin_operation);
     fixture.wait_for_settings_version(1).await;
 }
 
@@ -69,10 +69,10 @@ async fn assert_forward_is_fulfilled(fixture: &Fixture, payment_id: u64) {
 #[tokio::test]
 async fn lost_commitment_is_signed_again_after_a_move() {
     let fixture = Fixture::start().await;
-    let act = prepare_table_move(&fixture).await;
+    let admin_operation = prepare_table_move(&fixture).await;
     let (payment_id, message) =
         intercept_forward(&fixture, Sender::Node, "commitment_signed").await;
-    apply_amendment(&fixture, &act).await;
+    apply_amendment(&fixture, &admin_operation).await;
     drop(message);
     assert_forward_is_fulfilled(&fixture, payment_id).await;
 }
@@ -80,10 +80,10 @@ async fn lost_commitment_is_signed_again_after_a_move() {
 #[tokio::test]
 async fn lost_commitment_fails_no_channel_after_a_move_and_a_restart() {
     let mut fixture = Fixture::start().await;
-    let act = prepare_table_move(&fixture).await;
+    let admin_operation = prepare_table_move(&fixture).await;
     let (payment_id, message) =
         intercept_forward(&fixture, Sender::Node, "commitment_signed").await;
-    apply_amendment(&fixture, &act).await;
+    apply_amendment(&fixture, &admin_operation).await;
     fixture.cluster.kill(Process::Node);
     drop(message);
     start_node_with_early_reconnection(&mut fixture).await;
@@ -94,9 +94,9 @@ async fn lost_commitment_fails_no_channel_after_a_move_and_a_restart() {
 #[tokio::test]
 async fn resent_revocation_is_stored_after_a_move() {
     let fixture = Fixture::start().await;
-    let act = prepare_table_move(&fixture).await;
+    let admin_operation = prepare_table_move(&fixture).await;
     let (payment_id, message) = intercept_forward(&fixture, Sender::Peer, "revoke_and_ack").await;
-    apply_amendment(&fixture, &act).await;
+    apply_amendment(&fixture, &admin_operation).await;
     drop(message);
     assert_forward_is_fulfilled(&fixture, payment_id).await;
 }
@@ -104,9 +104,9 @@ async fn resent_revocation_is_stored_after_a_move() {
 #[tokio::test]
 async fn resent_revocation_is_stored_after_a_move_and_a_restart_without_statements() {
     let mut fixture = Fixture::start().await;
-    let act = prepare_table_move(&fixture).await;
+    let admin_operation = prepare_table_move(&fixture).await;
     let (payment_id, message) = intercept_forward(&fixture, Sender::Peer, "revoke_and_ack").await;
-    apply_amendment(&fixture, &act).await;
+    apply_amendment(&fixture, &admin_operation).await;
     fixture.cluster.kill(Process::Node);
     drop(message);
     fixture.cluster.wipe(Process::Node).unwrap();
@@ -114,9 +114,9 @@ async fn resent_revocation_is_stored_after_a_move_and_a_restart_without_statemen
     assert_forward_is_fulfilled(&fixture, payment_id).await;
 }
 
-/// The node restarts without its offer statements while the outgoing peer is offline. `act` follows
+/// The node restarts without its offer statements while the outgoing peer is offline. `admin_operation` follows
 /// the ownership step, and then the peer resends `revoke_and_ack`.
-async fn amend_after_ownership_step(mut fixture: Fixture, act: &str) {
+async fn amend_after_ownership_step(mut fixture: Fixture, admin_operation: &str) {
     let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
     let watchtower = fixture.connect_watchtower().await;
     let read_sequence = async || {
@@ -135,7 +135,7 @@ async fn amend_after_ownership_step(mut fixture: Fixture, act: &str) {
         (read_sequence().await).filter(|&sequence| sequence > signed_sequence)
     })
     .await;
-    apply_amendment(&fixture, act).await;
+    apply_amendment(&fixture, admin_operation).await;
     control_outgoing_peer(&fixture, ConnectionAction::Reconnect).await;
     assert_forward_is_fulfilled(&fixture, payment_id).await;
 }
@@ -149,8 +149,8 @@ async fn lost_statements_are_obtained_after_a_limit_is_raised() {
 #[tokio::test]
 async fn lost_statements_are_obtained_after_a_move() {
     let fixture = Fixture::start().await;
-    let act = prepare_table_move(&fixture).await;
-    amend_after_ownership_step(fixture, &act).await;
+    let admin_operation = prepare_table_move(&fixture).await;
+    amend_after_ownership_step(fixture, &admin_operation).await;
 }
 
 #[tokio::test]
@@ -160,7 +160,7 @@ async fn lost_statements_are_obtained_after_a_limit_is_tightened() {
 }
 
 #[tokio::test]
-async fn channel_below_a_raised_confirmation_depth_gets_no_route() {
+async fn channel_below_a_raised_confirmation_depth_gets_no_circuit() {
     let fixture = Fixture::start().await;
     apply_amendment(&fixture, "limits confirmation_depth=30").await;
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, StepRequest};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_node::control::{Invoice, PaymentReceipt};
 use lnquorum_protocol::{
-    Act, Cluster, MAX_PAYMENT_RECORD_COUNT, Operation, PAYMENT_SLOT, Payment, PaymentRecord, Route,
+    AdminOperation, Cluster, MAX_PAYMENT_RECORD_COUNT, Operation, PAYMENT_SLOT, Payment,
+    PaymentCircuit, PaymentRecord,
 };
 use lnquorum_setup::{Name, approve_locally};
 use lnquorum_testkit::cluster::Process;
@@ -40,7 +41,7 @@ impl TestPayment {
             amount_msat: self.amount_sat * 1000,
             fee_limit_msat: 0,
         };
-        save_approval(fixture, Act::Pay(payment));
+        save_approval(fixture, AdminOperation::Pay(payment));
     }
 
     /// Requires that a repetition returns the preimage, and sends no part.
@@ -81,9 +82,9 @@ impl TestPayment {
 
 pub const APPROVAL_ARGUMENTS: &str = " --approval approval.bin";
 
-fn save_approval(fixture: &Fixture, act: Act) {
+fn save_approval(fixture: &Fixture, admin_operation: AdminOperation) {
     let directory = fixture.cluster.directory();
-    approve_locally(directory, act, Vec::new())
+    approve_locally(directory, admin_operation, Vec::new())
         .unwrap()
         .save(&directory.join("approval.bin"))
         .unwrap();
@@ -285,14 +286,14 @@ async fn hash_is_paid_once_under_the_daily_limit() {
     assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);
 }
 
-fn build_paid_records(tickets: std::ops::Range<u64>) -> Vec<PaymentRecord> {
-    Vec::from_iter(tickets.map(|ticket| {
-        let preimage = lnquorum_crypto::hash_tagged("test", &ticket);
+fn build_paid_records(offer_ids: std::ops::Range<u64>) -> Vec<PaymentRecord> {
+    Vec::from_iter(offer_ids.map(|offer_id| {
+        let preimage = lnquorum_crypto::hash_tagged("test", &offer_id);
         PaymentRecord {
             payment_hash: compute_payment_hash(&preimage),
-            route: Route {
+            circuit: PaymentCircuit {
                 slot: 1,
-                ticket,
+                offer_id,
                 amount_msat: 1,
                 cltv_expiry: 1,
             },
@@ -311,7 +312,7 @@ async fn certify_records(fixture: &mut Fixture, records: &[PaymentRecord]) {
             let request = StepRequest {
                 slot: PAYMENT_SLOT,
                 operations: vec![Operation::AddPaymentRecords(chunk.to_vec())],
-                note: Vec::new(),
+                step_metadata: Vec::new(),
                 peer_nonce: None,
             };
             client.submit(request).await.ok()
@@ -379,7 +380,7 @@ async fn part_with_an_unknown_outcome_needs_an_approval() {
         let state = client.resume_slot(PAYMENT_SLOT).await.ok()?.state;
         let Some(PaymentRecord {
             payment_hash,
-            route,
+            circuit,
             ..
         }) = state.payments.records.iter().next()
         else {
@@ -389,10 +390,10 @@ async fn part_with_an_unknown_outcome_needs_an_approval() {
             slot: PAYMENT_SLOT,
             operations: vec![Operation::ReleasePaymentRecord {
                 payment_hash,
-                route,
+                circuit,
                 is_failed: false,
             }],
-            note: Vec::new(),
+            step_metadata: Vec::new(),
             peer_nonce: None,
         };
         client.submit(request).await.ok().map(drop)
@@ -419,9 +420,9 @@ pub(super) async fn take_over_node(fixture: &mut Fixture) -> Client {
     let mut directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     directory.data_directory = fixture.cluster.directory().join("other-host");
     std::fs::create_dir_all(&directory.data_directory).unwrap();
-    let ledger = Follower::start(
+    let ledger = ChainTracker::start(
         RpcClient::new(&directory.config.ledger).unwrap(),
-        FollowerConfig::for_accounts(&Cluster::new(directory.manifest.clone()).unwrap(), &[]),
+        ChainTrackerConfig::for_accounts(&Cluster::new(directory.manifest.clone()).unwrap(), &[]),
     );
     let client = Client::open(&directory, Arc::new(ledger.clone()))
         .await
@@ -545,7 +546,7 @@ async fn channel_opens_with_an_approved_push() {
         .unwrap();
     save_approval(
         &fixture,
-        Act::Push {
+        AdminOperation::Push {
             slot,
             amount_msat: 123_000_000,
         },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::Transaction;
 use lnquorum_client::Client;
 use lnquorum_crypto::{IdentityKey, Point};
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, ClosingType, OnChain, OnChainConfig};
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
 use lnquorum_protocol::{
@@ -220,14 +220,14 @@ async fn check_late_secret(
     let (breach, _) = confirm_breach(&scenario).await;
 
     let wallet_scripts = vec![scenario.wallet_script.clone()];
-    let follower = Follower::start(
+    let chain_tracker = ChainTracker::start(
         scenario.ledger.get_rpc().clone(),
-        FollowerConfig {
+        ChainTrackerConfig {
             wallet_scripts,
-            ..FollowerConfig::default()
+            ..ChainTrackerConfig::default()
         },
     );
-    let (onchain, _) = OnChain::start(Arc::new(client), follower, config);
+    let (onchain, _) = OnChain::start(Arc::new(client), chain_tracker, config);
     onchain.update_state(certified.state.clone());
     add_secret(&onchain, &certified, summary.remote_number, [1; 32]);
     assert_eq!(
@@ -241,7 +241,7 @@ async fn check_late_secret(
 }
 
 #[tokio::test]
-async fn a_breach_that_the_follower_saw_before_the_record_is_punished_without_another_block() {
+async fn a_breach_that_the_chain_tracker_saw_before_the_record_is_punished_without_another_block() {
     let mut scenario = Scenario::start(|_| {}).await;
     revoke_saved_commitment(&mut scenario).await;
     let summary = scenario.control.show_channel(scenario.first.id).await;
@@ -258,14 +258,18 @@ async fn a_breach_that_the_follower_saw_before_the_record_is_punished_without_an
     })
     .await;
 
-    let config = FollowerConfig {
+    let config = ChainTrackerConfig {
         wallet_scripts: vec![scenario.wallet_script.clone()],
-        ..FollowerConfig::default()
+        ..ChainTrackerConfig::default()
     };
-    let follower = Follower::start(scenario.ledger.get_rpc().clone(), config);
-    follower.watch_outpoint(scenario.first.funding_outpoint);
-    follower.wait_until_synced().await;
-    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_watchtower());
+    let chain_tracker = ChainTracker::start(scenario.ledger.get_rpc().clone(), config);
+    chain_tracker.watch_outpoint(scenario.first.funding_outpoint);
+    chain_tracker.wait_until_synced().await;
+    let (onchain, _) = OnChain::start(
+        Arc::new(client),
+        chain_tracker,
+        OnChainConfig::for_watchtower(),
+    );
     // The resolver's first check runs now, without a channel.
     tokio::task::yield_now().await;
     onchain.update_records([record]);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::SlotState;
 use lnquorum_protocol::spend::Account;
@@ -26,9 +26,13 @@ async fn resolver_releases_the_state_of_an_irrevocably_closed_channel() {
     // Only the resolver gets this copy.
     let state = Arc::new(SlotState::clone(&record.certified.unwrap().state));
     let weak_state = Arc::downgrade(&state);
-    let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-    let follower = Follower::start(fixture.ledger.get_rpc().clone(), config);
-    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_watchtower());
+    let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+    let chain_tracker = ChainTracker::start(fixture.ledger.get_rpc().clone(), config);
+    let (onchain, _) = OnChain::start(
+        Arc::new(client),
+        chain_tracker,
+        OnChainConfig::for_watchtower(),
+    );
     onchain.update_state(state);
     wait_until("the last pass on the channel", async || {
         let is_resolved = (onchain.get_resolution(slot)).is_some_and(|status| status.is_resolved);

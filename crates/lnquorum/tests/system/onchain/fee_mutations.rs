@@ -10,7 +10,7 @@ const CASES: [(&str, &str, &str); 6] = [
         "a loss of kind Fees",
     ),
     (
-        "anchor_stake_of_all_htlcs",
+        "anchor_value_at_risk_of_all_htlcs",
         "hostile_node::anchor_attacks::watchtower_pays_no_anchor_fee_for_htlcs_that_return_to_the_peer",
         "the close has an anchor spend",
     ),

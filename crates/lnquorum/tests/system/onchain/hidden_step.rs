@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClosedRecords, SignedClose};
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
@@ -103,11 +103,11 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
 
     let record = ChannelRecord::new(parent.state.clone());
     let wallet_scripts = vec![scenario.wallet_script.clone()];
-    let follower = Follower::start(
+    let chain_tracker = ChainTracker::start(
         scenario.ledger.get_rpc().clone(),
-        FollowerConfig {
+        ChainTrackerConfig {
             wallet_scripts,
-            ..FollowerConfig::default()
+            ..ChainTrackerConfig::default()
         },
     );
     let (onchain, _) = OnChain::start(
@@ -115,7 +115,7 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
             client,
             record: record.clone(),
         }),
-        follower,
+        chain_tracker,
         OnChainConfig::for_watchtower(),
     );
     onchain.update_records([record.clone()]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::Transaction;
 use lnquorum_client::{Client, ClosedRecords, SignedClose};
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
@@ -94,8 +94,15 @@ async fn penalties_use_the_htlcs_of_all_voters_and_need_none_for_a_second_level_
     scenario.cluster.kill(Process::Node);
     let (breach, _) = confirm_breach(&scenario).await;
     let record = wait_until("the record", async || backend.read_record(slot).await.ok()).await;
-    let follower = Follower::start(scenario.ledger.get_rpc().clone(), FollowerConfig::default());
-    let (onchain, _) = OnChain::start(Arc::new(backend), follower, OnChainConfig::for_recovery());
+    let chain_tracker = ChainTracker::start(
+        scenario.ledger.get_rpc().clone(),
+        ChainTrackerConfig::default(),
+    );
+    let (onchain, _) = OnChain::start(
+        Arc::new(backend),
+        chain_tracker,
+        OnChainConfig::for_recovery(),
+    );
     onchain.update_records([record]);
     for forward in KNOWN_FORWARDS {
         scenario

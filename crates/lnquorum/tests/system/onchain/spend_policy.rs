@@ -6,13 +6,13 @@ use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{Claim, CommitmentFormat};
 use lnquorum_client::Client;
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_node::control::Request;
 use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
 use lnquorum_protocol::{
-    Act, Approval, CertifiedState, Cluster, Proposal, Refusal, Rule, Slot, StateSource,
+    AdminOperation, Approval, CertifiedState, Cluster, Proposal, Refusal, Rule, Slot, StateSource,
     ValidationContext, Vote, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::{Name, VoterDirectory};
@@ -39,7 +39,7 @@ fn approve_withdrawal(
 ) -> Approval {
     let proposal = Proposal {
         expires_at_s: u32::MAX.into(),
-        act: Act::Withdraw(withdrawal),
+        admin_operation: AdminOperation::Withdraw(withdrawal),
     };
     let sign_proposal = |voter| {
         let identity = VoterDirectory::load(&scenario.cluster.get_directory(Process::Voter(voter)))
@@ -75,7 +75,10 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
             .collect(),
     );
     let (cluster, settings) = (client.cluster().clone(), client.get_settings());
-    let ledger = Follower::start(scenario.ledger.get_rpc().clone(), FollowerConfig::default());
+    let ledger = ChainTracker::start(
+        scenario.ledger.get_rpc().clone(),
+        ChainTrackerConfig::default(),
+    );
     let validation_context = ValidationContext {
         cluster: &cluster,
         settings: &settings,
@@ -206,7 +209,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
         ),
         None
     );
-    // Within half of the value at stake, but above `max_bump_feerate_per_kw`.
+    // Within half of the value at risk, but above `max_bump_feerate_per_kw`.
     assert_eq!(
         find_broken_rule(
             &build_anchor_claim(key.clone(), outpoint),

@@ -6,7 +6,7 @@ use lnquorum_node::control::ChannelPhase;
 use lnquorum_testkit::peers::PeerSeed;
 
 use super::scenario::*;
-use crate::admin::{approve_act, run_command};
+use crate::admin::{approve_admin_operation, run_command};
 use crate::node::fixture::Fixture;
 
 /// The wallet has four confirmed outputs, so the second batch spends the change of the first.
@@ -88,8 +88,8 @@ async fn repeating_a_withdrawal_raises_its_fee_only_below_the_estimate() {
     fixture.deposit_to_wallet(1_000_000).await;
     let directory = fixture.cluster.directory();
     let destination = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
-    let act = format!("withdrawal --address {destination} --amount-sat 20000");
-    approve_act(directory, "withdrawal", &act);
+    let admin_operation = format!("withdrawal --address {destination} --amount-sat 20000");
+    approve_admin_operation(directory, "withdrawal", &admin_operation);
     let withdraw = || -> Txid {
         let output = run_command(
             directory,

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use lnquorum_client::{Client, StepRequest};
-use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig, RpcClient};
 use lnquorum_protocol::{Cluster, HtlcPreimage, Operation, Request, Response};
 use lnquorum_setup::Name;
 use lnquorum_storage::{Batch, StorageError, Store};
@@ -63,9 +63,9 @@ async fn console_gives_a_replacement_the_last_amendment_of_the_old_roster() {
 async fn take_over_node(fixture: &mut Fixture) -> Client {
     fixture.cluster.kill(Process::Node);
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
-    let ledger = Follower::start(
+    let ledger = ChainTracker::start(
         RpcClient::new(&directory.config.ledger).unwrap(),
-        FollowerConfig::for_accounts(&Cluster::new(directory.manifest.clone()).unwrap(), &[]),
+        ChainTrackerConfig::for_accounts(&Cluster::new(directory.manifest.clone()).unwrap(), &[]),
     );
     let client = Client::open(&directory, Arc::new(ledger)).await.unwrap();
     client.wait_until_recovered().await;
@@ -88,7 +88,7 @@ async fn device_that_is_lost_during_a_table_step_is_replaced_without_witnesses()
             .submit(StepRequest {
                 slot,
                 operations: vec![update],
-                note: Vec::new(),
+                step_metadata: Vec::new(),
                 peer_nonce: None,
             })
             .await

@@ -25,7 +25,9 @@ fn race_close_with_revocation(
 ) -> (bool, bool) {
     let mut channel = testbed.open_channel();
     let slot = channel.slot;
-    channel.hold_local(&mut testbed.node, Vec::new()).unwrap();
+    channel
+        .store_local_commitment(&mut testbed.node, Vec::new())
+        .unwrap();
     let commitment = testbed
         .node
         .get_state(slot)
@@ -202,7 +204,7 @@ fn scenario_7_conflicting_requests_reach_a_voter_a_millisecond_apart() {
                 vec![first.build_hold(node, Vec::new()).unwrap()],
             )
         });
-        second.hold_local(node, Vec::new()).unwrap();
+        second.store_local_commitment(node, Vec::new()).unwrap();
         let revocation = node.build_revocation(second.slot).unwrap();
         let commitment = node
             .get_state(second.slot)

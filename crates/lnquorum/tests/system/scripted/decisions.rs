@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, Epoch, InvalidRequest, Limits, Missing, Operation, PromiseVote, ProposalEpoch, RecordKey,
-    Refusal, Request, Response, Slot, StepAcceptance, StepDecision, StepHeader, StepPromise,
-    StepProposal, Vote, VoterIndex,
+    AdminOperation, Epoch, InvalidRequest, Limits, Missing, Operation, PromiseVote, ProposalEpoch,
+    RecordKey, Refusal, Request, Response, Slot, StepAcceptance, StepDecision, StepHeader,
+    StepPromise, StepProposal, Vote, VoterIndex,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptedChannel,
@@ -37,8 +37,8 @@ impl Fixture {
         let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
         ScriptedChannel::open(&mut node, SLOT, ChannelOptions::default(), fund).unwrap();
         cluster.ledger.mine(3);
-        let steps =
-            [1, 2].map(|ticket| node.prepare_step(SLOT, vec![Operation::CancelTicket(ticket)]));
+        let steps = [1, 2]
+            .map(|offer_id| node.prepare_step(SLOT, vec![Operation::CancelOfferId(offer_id)]));
         (Self { cluster, node }, steps)
     }
 
@@ -204,7 +204,7 @@ fn decision_releases_a_lock_and_its_certificate_deletes_the_promise() {
     fixture.reboot_voters();
     fixture
         .node
-        .submit(SLOT, vec![Operation::CancelTicket(3)])
+        .submit(SLOT, vec![Operation::CancelOfferId(3)])
         .unwrap();
 }
 
@@ -306,8 +306,10 @@ fn highest_epoch_of_a_replaced_node_key_blocks_no_step() {
         fixture.request_promise(0, &first, u64::MAX),
         Err(Missing::Settings(1).into())
     );
-    let approval =
-        Arc::new((fixture.cluster.keys).approve_act(Act::Amend(settings.clone()), u64::MAX));
+    let approval = Arc::new(
+        (fixture.cluster.keys)
+            .approve_admin_operation(AdminOperation::Amend(settings.clone()), u64::MAX),
+    );
     for voter in 0..4 {
         fixture
             .call_voter(voter, Request::SubmitApproval(approval.clone()))
@@ -318,7 +320,7 @@ fn highest_epoch_of_a_replaced_node_key_blocks_no_step() {
     fixture.node.fetch_state(SLOT).unwrap();
     let step = fixture
         .node
-        .prepare_step(SLOT, vec![Operation::CancelTicket(3)]);
+        .prepare_step(SLOT, vec![Operation::CancelOfferId(3)]);
     let decision = fixture.decide_step([0, 1, 2], &step, 1);
     fixture.certify_step(&step, &decision);
 }

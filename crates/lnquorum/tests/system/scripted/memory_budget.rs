@@ -2,8 +2,8 @@
 
 use bitcoin::OutPoint;
 use lnquorum_protocol::{
-    Act, Limits, Missing, Operation, PAYMENT_SLOT, Receipt, ReceiptUpdate, Refusal, RemoteUpdate,
-    Request, Response, Source, Update,
+    AdminOperation, InboundPayment, InboundPaymentUpdate, IncomingHtlcId, Limits, Missing,
+    Operation, PAYMENT_SLOT, Refusal, RemoteUpdate, Request, Response, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
@@ -69,7 +69,7 @@ fn pending_steps_are_bounded_and_funded_channels_go_on() {
     let ballot = node.collect_votes(&step);
     assert_delayed(node.certify_step(&step, &ballot));
 
-    assert_delayed(small.hold_local(&mut node, build_additions(100)));
+    assert_delayed(small.store_local_commitment(&mut node, build_additions(100)));
     small
         .receive_updates(&mut node, build_additions(30))
         .unwrap();
@@ -91,20 +91,21 @@ fn states_are_bounded_until_an_amendment_raises_the_budget() {
     let mut fill_slot = |slot| {
         let terms = ChannelOptions::default();
         let mut channel = ScriptedChannel::open(&mut node, slot, terms, |_| OutPoint::null())?;
-        channel.hold_local(&mut node, build_additions(483))
+        channel.store_local_commitment(&mut node, build_additions(483))
     };
     let delayed_slot = (1..500).find(|&slot| fill_slot(slot).is_err()).unwrap();
     assert_eq!(delayed_slot, (64 << 20) / (483 * 384 - 2048) + 2);
     assert_delayed(node.reserve_slot(999));
-    // An unfunded channel takes only small steps on its tickets, which do not grow a large state.
-    assert_delayed(node.submit(1, vec![Operation::CancelTicket(7)]));
-    assert_delayed(node.submit(1, vec![Operation::RaiseTicketFloor(0); 300]));
-    node.submit(1, vec![Operation::RaiseTicketFloor(0)])
+    // An unfunded channel takes only small steps on its offer ids, which do not grow a large state.
+    assert_delayed(node.submit(1, vec![Operation::CancelOfferId(7)]));
+    assert_delayed(node.submit(1, vec![Operation::RaiseOfferIdFloor(0); 300]));
+    node.submit(1, vec![Operation::RaiseOfferIdFloor(0)])
         .unwrap();
 
     node.settings.version += 1;
     node.settings.limits.max_slot_count = 1_000_000;
-    let approval = (cluster.keys).approve_act(Act::Amend(node.settings.clone()), u64::MAX);
+    let approval = (cluster.keys)
+        .approve_admin_operation(AdminOperation::Amend(node.settings.clone()), u64::MAX);
     for voter in 0..4 {
         let response = node.call(voter, Request::SubmitApproval(approval.clone().into()));
         assert_eq!(response, Some(Response::Recorded));
@@ -113,7 +114,7 @@ fn states_are_bounded_until_an_amendment_raises_the_budget() {
 }
 
 #[test]
-fn multi_part_receipt_and_its_preimage_are_admitted_above_the_budget() {
+fn multi_part_inbound_payment_and_its_preimage_are_admitted_above_the_budget() {
     let cluster = start_cluster();
     let mut node = cluster.connect_node();
     node.reserve_slot(PAYMENT_SLOT).unwrap();
@@ -124,7 +125,7 @@ fn multi_part_receipt_and_its_preimage_are_admitted_above_the_budget() {
         };
         let terms = ChannelOptions::default();
         let mut channel = ScriptedChannel::open(&mut node, slot, terms, fund).unwrap();
-        (channel.hold_local(&mut node, build_additions(htlc_count))).unwrap();
+        (channel.store_local_commitment(&mut node, build_additions(htlc_count))).unwrap();
     }
     cluster.ledger.mine(3);
     for slot in 4..200 {
@@ -136,18 +137,19 @@ fn multi_part_receipt_and_its_preimage_are_admitted_above_the_budget() {
     }
     assert_delayed(node.reserve_slot(999));
 
-    let build_parts = |count| Vec::from_iter((1..=count).map(|slot| Source { slot, htlc_id: 0 }));
-    let receipt = Receipt {
+    let build_parts =
+        |count| Vec::from_iter((1..=count).map(|slot| IncomingHtlcId { slot, htlc_id: 0 }));
+    let inbound_payment = InboundPayment {
         payment_hash: [0; 32],
         parts: build_parts(64),
         node_key: node.settings.node_key,
         ciphertexts: Vec::new(),
     };
-    let update = ReceiptUpdate {
-        added: vec![receipt.into()],
+    let update = InboundPaymentUpdate {
+        added: vec![inbound_payment.into()],
         removed: Vec::new(),
     };
-    node.submit(PAYMENT_SLOT, vec![Operation::UpdateReceipts(update)])
+    node.submit(PAYMENT_SLOT, vec![Operation::UpdateInboundPayments(update)])
         .unwrap();
     let request = Request::RecordPaymentPreimage {
         preimage: build_preimage(0),

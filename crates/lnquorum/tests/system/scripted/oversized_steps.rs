@@ -89,7 +89,7 @@ fn channel_closes_despite_an_oversized_dispute_statement() {
     testbed.mine(3);
     let (byzantine_voter, slot) = (testbed.create_colluder(0), channel.slot);
     let node = &mut testbed.node;
-    channel.hold_local(node, Vec::new()).unwrap();
+    channel.store_local_commitment(node, Vec::new()).unwrap();
     let revocation = node.build_revocation(slot).unwrap();
     let point = Point::from_secret(&[1; 32]).unwrap();
     propose_largest_step(node, count_encoded_bytes(&point), |node, point_count| {

@@ -4,7 +4,7 @@ use bitcoin::Network;
 use lnquorum_admin::AdminError;
 use lnquorum_admin::audit::AuditReport;
 use lnquorum_admin::recovery::{PlanReview, review_plan};
-use lnquorum_protocol::{Act, Operation, Output, RecoveryPlan, VoterIndex};
+use lnquorum_protocol::{AdminOperation, Operation, Output, RecoveryPlan, VoterIndex};
 use lnquorum_setup::{ProposalFile, VoterDirectory};
 use lnquorum_testkit::cluster::Process;
 
@@ -165,7 +165,7 @@ fn merged_step_with_an_invalid_signature_blocks_no_recovery() {
     let [mut channel, _] = start_forwards(&mut testbed);
     let step = channel.build_merged_step(&mut testbed.node, false, Vec::new());
     let mut operations = step.unwrap();
-    if let Operation::HoldLocal { signatures, .. } = &mut operations[0] {
+    if let Operation::StoreLocalCommitment { signatures, .. } = &mut operations[0] {
         std::sync::Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
     }
     let step = testbed.node.prepare_step(channel.slot, operations);
@@ -237,7 +237,9 @@ fn second_recovery_closes_with_the_certified_commitment_if_the_bound_one_is_refu
         .get_newest_local_commitment()
         .unwrap()
         .compute_id();
-    assert!(matches!(file.act(), Act::Recover(plan) if plan.commitments == [expected]));
+    assert!(
+        matches!(file.admin_operation(), AdminOperation::Recover(plan) if plan.commitments == [expected])
+    );
 }
 
 /// A quorum has voted to revoke the certified commitment, and the frozen one of them has an old disk.
@@ -273,9 +275,9 @@ fn plan_takes_a_pending_merged_step_from_its_source() {
         .unwrap()
         .compute_id();
     assert!(
-        matches!(file.act(), Act::Recover(plan) if plan.commitments == [expected]),
+        matches!(file.admin_operation(), AdminOperation::Recover(plan) if plan.commitments == [expected]),
         "expected {expected:?}, got {:?}",
-        file.act()
+        file.admin_operation()
     );
 }
 

@@ -8,8 +8,9 @@ use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{
-    Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate, CloseLimit,
-    LocalCommitment, Operation, Refusal, Request, Response, Rule, SealError, StateSource,
+    AdminOperation, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate,
+    CloseLimit, LocalCommitment, Operation, Refusal, Request, Response, Rule, SealError,
+    StateSource,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, Counterparty, InProcessCluster, ScriptedChannel,
@@ -167,7 +168,7 @@ fn slot_with_an_unfinished_opening_step_is_retired_and_can_still_close() {
         let mut cluster = start_cluster(witness_count);
         let node = &mut cluster.connect_node();
         let mut channel = start_opening(&cluster, node, SLOT);
-        channel.hold_local(node, Vec::new()).unwrap();
+        channel.store_local_commitment(node, Vec::new()).unwrap();
         channel.sign_remote(node, Vec::new()).unwrap();
         let [hidden, conflicting] = [1, 2].map(|number| {
             let remote_point = channel.peer.derive_point(number);
@@ -211,7 +212,7 @@ fn unfinished_opening_step_on_which_funds_can_depend_blocks_the_rotation() {
     let cluster = start_cluster(0);
     let node = &mut cluster.connect_node();
     let mut channel = start_opening(&cluster, node, SLOT);
-    channel.hold_local(node, Vec::new()).unwrap();
+    channel.store_local_commitment(node, Vec::new()).unwrap();
     channel.sign_remote(node, Vec::new()).unwrap();
     let remote_point = channel.peer.derive_point(1);
     cluster.ledger.mine(1);
@@ -228,7 +229,7 @@ fn step_past_ready_with_an_unconfirmed_funding_leaves_only_a_close() {
     let mut cluster = start_cluster(0);
     let node = &mut cluster.connect_node();
     let mut channel = start_opening(&cluster, node, SLOT);
-    channel.hold_local(node, Vec::new()).unwrap();
+    channel.store_local_commitment(node, Vec::new()).unwrap();
     channel.sign_remote(node, Vec::new()).unwrap();
     let remote_point = channel.peer.derive_point(1);
     let operations = vec![Operation::Ready { remote_point }, Operation::Shutdown];
@@ -384,7 +385,7 @@ fn ballot_accepts_an_amendment_of_an_earlier_roster_only_if_it_is_recorded() {
         let amendment = Arc::new(
             cluster
                 .keys
-                .approve_act(Act::Amend(settings), ClusterKeys::NOW_S + 60),
+                .approve_admin_operation(AdminOperation::Amend(settings), ClusterKeys::NOW_S + 60),
         );
         if is_recorded {
             for voter in 0..7 {
@@ -484,7 +485,7 @@ fn next_roster_signs_no_commitment_that_a_hidden_step_of_an_unfunded_channel_rev
         .unwrap()
         .get_local_commitment(0)
         .unwrap();
-    (channel.hold_local(node, vec![build_add(0, 1_000_000, 400, ())])).unwrap();
+    (channel.store_local_commitment(node, vec![build_add(0, 1_000_000, 400, ())])).unwrap();
     let revocation = node.build_revocation(SLOT).unwrap();
     let all_voters = std::mem::replace(&mut node.targets, vec![0, 3, 4, 5, 6]);
     let ballot = node.collect_votes(&node.prepare_step(SLOT, vec![revocation]));
@@ -579,7 +580,7 @@ fn close_of_a_partly_revoked_commitment_on_an_unfunded_channel_does_not_block_a_
     let node = &mut cluster.connect_node();
     let mut channel = open_unfunded_channel(node);
     let first = node.get_state(SLOT).unwrap().get_local_commitment(0);
-    (channel.hold_local(node, vec![build_add(0, 1_000_000, 400, ())])).unwrap();
+    (channel.store_local_commitment(node, vec![build_add(0, 1_000_000, 400, ())])).unwrap();
     let revocation = node.build_revocation(SLOT).unwrap();
     node.targets = vec![1, 2];
     node.collect_votes(&node.prepare_step(SLOT, vec![revocation]));

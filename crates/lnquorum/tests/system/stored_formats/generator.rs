@@ -35,7 +35,7 @@ const OUTPUT_VARIABLE: &str = "LNQUORUM_FIXTURE_DIRECTORY";
 const LIFETIME_S: u64 = 10;
 /// The routing fee of each settled forward. It keeps the balances at whole satoshis.
 const EARNED_FEE_MSAT: u64 = 4_000;
-/// Each of the two parts of the invoice with the pending receipt.
+/// Each of the two parts of the invoice with the pending inbound payment record.
 pub const PART_MSAT: u64 = 7_000_000;
 /// No watchtower runs during the traffic, so the generator pays the fee outputs itself.
 const FEE_OUTPUT_COUNT: u64 = 64;
@@ -212,7 +212,7 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
     let part = build_part(fixture, &split_invoice).await;
     (fixture.send_action(fixture.outgoing, ChannelAction::AddHtlc(part))).await;
     wait_until_idle(fixture, 2, 2).await;
-    // Each of the two leaves one field of a note filled.
+    // Each of the two leaves one field of step metadata filled.
     let (mut held_messages, mut unsent_payment_ids) = (Vec::new(), Vec::new());
     for channel_id in [fixture.outgoing, fixture.incoming] {
         let interception =

@@ -3,7 +3,7 @@
 
 mod crashed_voter;
 mod generator;
-mod pending_receipt;
+mod pending_inbound_payment;
 mod resumption;
 mod snapshot;
 
@@ -14,7 +14,7 @@ use std::path::Path;
 use bitcoin::Txid;
 use lnquorum_admin::audit::AuditReport;
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
-use lnquorum_protocol::{Act, Cluster, Limits, Slot, StoredRecord};
+use lnquorum_protocol::{AdminOperation, Cluster, Limits, Slot, StoredRecord};
 use lnquorum_setup::{
     ApprovalError, Console, CoordinatorDirectory, KEY_FILE, KeyCeremony, MANIFEST_FILE, Name,
     PASSPHRASE_FILE_VARIABLE, Participant, Progress, ProposalFile, RosterFile, VoterDirectory,
@@ -152,8 +152,8 @@ fn proposal_has_its_approvals_and_the_console_log_refuses_a_conflicting_one() {
     let now_s = proposal.expires_at_s - 1;
     console.check_proposal(&file, now_s).unwrap();
 
-    let Act::Amend(settings) = &mut proposal.act else {
-        panic!("expected an amendment, got {:?}", file.act());
+    let AdminOperation::Amend(settings) = &mut proposal.admin_operation else {
+        panic!("expected an amendment, got {:?}", file.admin_operation());
     };
     assert_eq!(settings.limits.daily_spending_limit_sat, DAILY_LIMIT_SAT);
     settings.limits.daily_spending_limit_sat += 1;
@@ -195,7 +195,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Preimages(..)
             | StoredRecord::HtlcPreimages(..)
             | StoredRecord::PreimageHeights(..)
-            | StoredRecord::Receipts(..)
+            | StoredRecord::InboundPayments(..)
             | StoredRecord::FeeLock(_)
             | StoredRecord::WalletFee(..)
             | StoredRecord::Withdrawal(..)

@@ -14,8 +14,8 @@ use lnquorum_node::control::{AccountKind, EntryKind, HistoryEntry};
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Cluster, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request, Response,
-    ShareAssignment, Sharing, Source, StoredRecord,
+    Cluster, IncomingHtlcId, Operation, PAYMENT_SLOT, PointEvidence, PointProposal, Request,
+    Response, ShareAssignment, Sharing, StoredRecord,
 };
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, Name, VoterDirectory};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store, Watermark};
@@ -100,7 +100,7 @@ fn states_of_format_6_have_admitted_budgets_and_a_plan() {
     );
     assert!(states[&PAYMENT_SLOT].fee_output_plan.is_some());
     let budgets = states[&expected.incoming.slot].budgets.iter();
-    let outgoing = budgets.filter(|budget| budget.is_admitted && budget.get_route().is_some());
+    let outgoing = budgets.filter(|budget| budget.is_admitted && budget.get_circuit().is_some());
     assert!(outgoing.count() >= 3);
 }
 
@@ -159,16 +159,16 @@ fn states_of_format_5_have_confirmed_allowances_a_payment_record_and_funding_inp
 
     let (slot, mut forward_count) = (expected.incoming.slot, 0);
     for live in &find_state(slot).channel.as_ref().unwrap().htlcs {
-        let Some(route) = live.get_route() else {
+        let Some(circuit) = live.get_circuit() else {
             continue;
         };
         let assignment = ShareAssignment {
-            source: Source {
+            incoming_htlc_id: IncomingHtlcId {
                 slot,
                 htlc_id: live.htlc.id,
             },
-            slot: route.slot,
-            ticket: route.ticket,
+            slot: circuit.slot,
+            offer_id: circuit.offer_id,
         };
         let mut tables = (states.iter()).flat_map(|certified| &certified.state.payments.allowances);
         forward_count += usize::from(tables.any(|table| table.has_assignment(&assignment)));
@@ -194,7 +194,7 @@ fn device_of_format_6_has_a_value_log_and_entries_of_the_data_log() {
 }
 
 #[test]
-fn devices_of_format_5_have_offers_a_receipt_wallet_fees_and_a_fee_lock() {
+fn devices_of_format_5_have_offers_an_inbound_payment_wallet_fees_and_a_fee_lock() {
     let expected = read_expected(5);
     let count_devices = |snapshot_name, is_match: &dyn Fn(&StoredRecord) -> bool| {
         let has_match = |name: &&str| {
@@ -211,9 +211,9 @@ fn devices_of_format_5_have_offers_a_receipt_wallet_fees_and_a_fee_lock() {
                 if *slot == outgoing_slot && !offers.is_empty())
         }),
         count_devices(RUNNING_DIRECTORY, &|record| {
-            matches!(record, StoredRecord::Receipts(slot, receipts)
+            matches!(record, StoredRecord::InboundPayments(slot, inbound_payments)
                 if *slot == outgoing_slot
-                    && receipts.values().any(|receipt| receipt.header.sources.len() == 2))
+                    && inbound_payments.values().any(|inbound_payment| inbound_payment.header.incoming_htlc_ids.len() == 2))
         }),
         count_devices(RUNNING_DIRECTORY, &|record| {
             matches!(record, StoredRecord::PreimageHeights(slot, preimages)
@@ -401,7 +401,7 @@ async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: b
     };
     fixture.send_action(fixture.outgoing, action).await;
     // Before format 6, the offered forwards end although no fee output exists yet, and the one without a
-    // route is refused.
+    // circuit is refused.
     let [offered_id, unrouted_id] = expected.unsent_payment_ids;
     let mut payment_ids = vec![offered_id, expected.held_payment_id];
     payment_ids.extend((format >= 6).then_some(unrouted_id));

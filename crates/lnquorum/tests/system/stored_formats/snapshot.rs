@@ -63,7 +63,7 @@ pub struct Expected {
     /// The node's history, from format 4 on.
     #[serde(default)]
     pub history: Vec<HistoryEntry>,
-    /// From format 5 on, an invoice's part on `outgoing`, which its balance lacks. It has a receipt,
+    /// From format 5 on, an invoice's part on `outgoing`, which its balance lacks. It has an inbound payment record,
     /// and the other part is fulfilled on `incoming`.
     #[serde(default)]
     pub pending_part_msat: u64,

@@ -83,7 +83,7 @@ struct Candidate<'a> {
     terms: ClaimCosts,
 }
 
-/// Plans the anchor spend with `terms`, whose cap is that of the stake. `max_commitment_weight` is the
+/// Plans the anchor spend with `terms`, whose cap is that of the value at risk. `max_commitment_weight` is the
 /// weight of the channel's largest commitment.
 pub(crate) fn plan_anchor_spend(
     budgets: &[BudgetOutputs],

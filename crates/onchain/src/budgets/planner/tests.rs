@@ -134,7 +134,7 @@ fn low_fee_comes_from_the_largest_budget() {
 }
 
 #[test]
-fn stake_that_caps_the_fee_gets_the_lightest_anchor_spend() {
+fn value_at_risk_that_caps_the_fee_gets_the_lightest_anchor_spend() {
     let terms = ClaimCosts {
         max_fee_sat: 50_000,
         ..CLOSE_TERMS

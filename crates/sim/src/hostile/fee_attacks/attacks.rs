@@ -9,7 +9,7 @@ use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     Budget, BudgetId, BudgetRequest, BudgetTarget, BudgetVotes, Evidence, FeeOutput,
-    MIN_BUDGETED_SAT, Operation, Request, Route, Slot, Update,
+    MIN_BUDGETED_SAT, Operation, PaymentCircuit, Request, Slot, Update,
 };
 use lnquorum_testkit::script::{Ballot, DiskReader, PreparedStep, ScriptError};
 
@@ -63,13 +63,13 @@ pub(super) const ATTACKS: &[Attack] = define_attacks! {
     name_many_outputs: 2;
     name_shallow_output: 2;
     skip_admission: 2;
-    reuse_budget_for_second_route: 2;
+    reuse_budget_for_second_circuit: 2;
     end_live_budget: 2;
     end_future_output: 2;
     retire_needed_output: 2;
     exceed_unbudgeted_limit: 8;
     hide_admission: 2;
-    hide_source_from_fast_voters: 2;
+    hide_incoming_channel_from_fast_voters: 2;
     broadcast_previous_commitment: 2;
     spend_output_as_node: 2;
     admit_second_budget_on_one_device: 2;
@@ -110,7 +110,7 @@ impl Attacker {
     fn fill_channel_with_decoys(&mut self) -> AttackResult {
         self.send_victim(VICTIM_SLOTS)?;
         (1..FULL_HTLC_COUNT).try_for_each(|_| {
-            let forward = self.back_route(VICTIM_SLOTS, DECOY_SAT, VICTIM_DELAY_BLOCKS)?;
+            let forward = self.back_circuit(VICTIM_SLOTS, DECOY_SAT, VICTIM_DELAY_BLOCKS)?;
             self.offer_forward(forward)
         })
     }
@@ -121,7 +121,7 @@ impl Attacker {
 
     fn mix_deadlines(&mut self) -> AttackResult {
         let delay_blocks = VICTIM_DELAY_BLOCKS + self.simulation.draw_range(10..=20);
-        let later = self.back_route(VICTIM_SLOTS, self.victim_sat, delay_blocks)?;
+        let later = self.back_circuit(VICTIM_SLOTS, self.victim_sat, delay_blocks)?;
         self.offer_forward(later)?;
         self.raise_pin_in_each_block()
     }
@@ -136,12 +136,12 @@ impl Attacker {
     /// Returns the admitted budget of the HTLC of `forward` that `side` offers.
     pub(super) fn find_budget(
         &self,
-        Forward { incoming, route }: Forward,
+        Forward { incoming, circuit }: Forward,
         side: Side,
     ) -> Result<Budget, ScriptError> {
-        let state = self.node.get_state(incoming.source.slot)?;
-        let route = side.select(Some(route), None);
-        let mut budgets = state.iter_admitted_budgets(incoming.source.htlc_id, route);
+        let state = self.node.get_state(incoming.incoming_htlc_id.slot)?;
+        let circuit = side.select(Some(circuit), None);
+        let mut budgets = state.iter_admitted_budgets(incoming.incoming_htlc_id.htlc_id, circuit);
         require_item(budgets.next().cloned())
     }
 
@@ -206,8 +206,8 @@ impl Attacker {
         let request = earlier.build_request(Side::Remote, vec![self.take_output(DECOY_SAT)]);
         let id = self.request_budgets(slot, vec![request])?[0];
         let statements = self.node.collect_admission_statements(slot, id).statements;
-        let htlc_id = earlier.source.htlc_id;
-        (self.node).submit(slot, vec![Operation::BarRoutes { htlc_id }])?;
+        let htlc_id = earlier.incoming_htlc_id.htlc_id;
+        (self.node).submit(slot, vec![Operation::BarCircuits { htlc_id }])?;
         let (channel, node) = self.get_channel(slot);
         channel.send_updates(node, vec![Update::Fail { htlc_id }])?;
         node.end_budget(slot, id)?;
@@ -331,21 +331,24 @@ impl Attacker {
         self.offer_forward(forward)
     }
 
-    fn reuse_budget_for_second_route(&mut self) -> AttackResult {
+    fn reuse_budget_for_second_circuit(&mut self) -> AttackResult {
         self.is_victim_paid = false;
         let slots = [VICTIM_SLOTS[0], DECOY_SLOTS[1]];
-        let Forward { incoming, route } =
-            self.back_route(slots, self.victim_sat, VICTIM_DELAY_BLOCKS)?;
-        (self.node).submit(route.slot, vec![Operation::CancelTicket(route.ticket)])?;
-        let (htlc_id, evidence) = (incoming.source.htlc_id, Evidence::Certified);
+        let Forward { incoming, circuit } =
+            self.back_circuit(slots, self.victim_sat, VICTIM_DELAY_BLOCKS)?;
+        (self.node).submit(
+            circuit.slot,
+            vec![Operation::CancelOfferId(circuit.offer_id)],
+        )?;
+        let (htlc_id, evidence) = (incoming.incoming_htlc_id.htlc_id, Evidence::Certified);
         let slot = VICTIM_SLOTS[1];
-        let route = Route { slot, ..route };
+        let circuit = PaymentCircuit { slot, ..circuit };
         let operations = vec![
             Operation::UnrouteHtlc { htlc_id, evidence },
-            Operation::RouteHtlc { htlc_id, route },
+            Operation::RouteHtlc { htlc_id, circuit },
         ];
         self.node.submit(slots[0], operations)?;
-        self.offer_forward(Forward { incoming, route })
+        self.offer_forward(Forward { incoming, circuit })
     }
 
     /// Proposes an end with `statements`, however few they are.

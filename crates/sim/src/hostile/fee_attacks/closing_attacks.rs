@@ -16,7 +16,7 @@ use super::{AttackResult, Attacker, DECOY_SAT, DECOY_SLOTS, VICTIM_SLOTS};
 use crate::hostile::require_item;
 use crate::network::LinkFaults;
 
-/// From the tip to the expiry of a decoy's route.
+/// From the tip to the expiry of a decoy's circuit.
 const DECOY_DELAY_BLOCKS: u32 = 11;
 /// From that expiry to the height at which a watchtower closes.
 const GRACE_BLOCKS: u32 = 4;
@@ -45,7 +45,7 @@ impl Attacker {
         incoming: IncomingHtlc,
         id: BudgetId,
     ) -> AttackResult {
-        let slot = incoming.source.slot;
+        let slot = incoming.incoming_htlc_id.slot;
         let parent = self.node.certified[&slot].clone();
         self.certify_hidden_admission(slot, id)?;
         self.settle_payment(incoming)?;
@@ -61,8 +61,8 @@ impl Attacker {
         self.node.certify_step(&step, &ballot).map(drop)
     }
 
-    /// Only the three slowest voters get the source's states, so a watchtower must wait for one of them.
-    pub(super) fn hide_source_from_fast_voters(&mut self) -> AttackResult {
+    /// Only the three slowest voters get the incoming channel's states, so a watchtower must wait for one of them.
+    pub(super) fn hide_incoming_channel_from_fast_voters(&mut self) -> AttackResult {
         self.simulation.set_lying(false);
         self.start_liars();
         for voter in self.simulation.plan.list_voters() {
@@ -93,11 +93,14 @@ impl Attacker {
     pub(super) fn broadcast_previous_commitment(&mut self) -> AttackResult {
         self.is_victim_paid = true;
         let (incoming, slot) = (self.send_victim(VICTIM_SLOTS)?.incoming, VICTIM_SLOTS[0]);
-        let (htlc_id, preimage) = (incoming.source.htlc_id, build_preimage(incoming.payment_id));
+        let (htlc_id, preimage) = (
+            incoming.incoming_htlc_id.htlc_id,
+            build_preimage(incoming.payment_id),
+        );
         let (channel, node) = self.get_channel(slot);
         channel.sign_remote(node, vec![Update::Fulfill { htlc_id, preimage }])?;
         channel.store_remote_secret(node)?;
-        channel.hold_local(node, Vec::new())?;
+        channel.store_local_commitment(node, Vec::new())?;
         let state = node.get_state(slot)?;
         let previous = require_item(state.get_local_commitment(state.revoked_count))?;
         let certificate = node.certify_close(previous)?;
@@ -149,9 +152,9 @@ impl Attacker {
     /// Ends a budget whose output a close has spent, and requests that output from views that lack the spend.
     pub(super) async fn reuse_spent_output(&mut self) -> AttackResult {
         let ledger = self.simulation.ledger.clone();
-        let forward = self.back_route(DECOY_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
+        let forward = self.back_circuit(DECOY_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
         let budget = self.find_budget(forward, Side::Local)?;
-        self.mine_to_height(forward.route.cltv_expiry + GRACE_BLOCKS);
+        self.mine_to_height(forward.circuit.cltv_expiry + GRACE_BLOCKS);
         let stalled_height = ledger.get_height();
         self.set_feerate(10);
         while ledger.get_height() < stalled_height + 6 {
@@ -172,11 +175,11 @@ impl Attacker {
     /// Makes the close of the channel of `forward` due, at a feerate at which it stays in the mempool. With
     /// the peer's commitment there, a watchtower needs no close certificate.
     async fn start_unconfirmed_close(&mut self, forward: Forward) -> AttackResult {
-        self.mine_to_height(forward.route.cltv_expiry + GRACE_BLOCKS);
+        self.mine_to_height(forward.circuit.cltv_expiry + GRACE_BLOCKS);
         self.set_feerate(PROHIBITIVE_SAT_PER_VB);
         if self.simulation.draw_bool(0.7) {
             self.pin_commitment(
-                self.get_peer_commitment(forward.route.slot)?,
+                self.get_peer_commitment(forward.circuit.slot)?,
                 MIN_CENTISAT_PER_VB,
             )?;
         }
@@ -184,12 +187,13 @@ impl Attacker {
         Ok(())
     }
 
-    /// Cancels a route before, during or after a watchtower's read, and gives its output to another channel.
+    /// Cancels a circuit before, during or after a watchtower's read, and gives its output to another channel.
     pub(super) async fn reuse_output_of_unconfirmed_close(&mut self) -> AttackResult {
-        let due = self.back_route(DECOY_SLOTS, DECOY_SAT, DECOY_DELAY_BLOCKS)?;
-        let forward = self.back_route(DECOY_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
-        let (budget, [source_slot, slot]) = (self.find_budget(forward, Side::Local)?, DECOY_SLOTS);
-        let cancellation = vec![Operation::CancelTicket(forward.route.ticket)];
+        let due = self.back_circuit(DECOY_SLOTS, DECOY_SAT, DECOY_DELAY_BLOCKS)?;
+        let forward = self.back_circuit(DECOY_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
+        let (budget, [incoming_slot, slot]) =
+            (self.find_budget(forward, Side::Local)?, DECOY_SLOTS);
+        let cancellation = vec![Operation::CancelOfferId(forward.circuit.offer_id)];
         self.node.targets = self.honest_voters.clone();
         match self.simulation.draw_range(0..4) {
             0 => drop(self.node.submit(slot, cancellation.clone())?),
@@ -199,11 +203,12 @@ impl Attacker {
             }
             _ => {}
         }
-        let early = self.collect_end_statements(source_slot, budget.id);
+        let early = self.collect_end_statements(incoming_slot, budget.id);
         self.start_unconfirmed_close(due).await?;
         self.node.submit(slot, cancellation).ok();
-        let late = self.collect_end_statements(source_slot, budget.id);
-        (self.end_budget(source_slot, late)).or_else(|_| self.end_budget(source_slot, early))?;
+        let late = self.collect_end_statements(incoming_slot, budget.id);
+        (self.end_budget(incoming_slot, late))
+            .or_else(|_| self.end_budget(incoming_slot, early))?;
         self.receive_payment(VICTIM_SLOTS[0], budget.outputs[0])
     }
 
@@ -251,7 +256,7 @@ impl Attacker {
 
     /// Retires the output of an expired HTLC, whose channel then closes for another.
     pub(super) async fn retire_resolved_budget(&mut self) -> AttackResult {
-        let expired = self.back_route(DECOY_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
+        let expired = self.back_circuit(DECOY_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
         self.mine_to_height(expired.incoming.cltv_expiry);
         self.mine_to_depth();
         self.retire_output(self.find_budget(expired, Side::Local)?.outputs[0])?;
@@ -267,7 +272,7 @@ impl Attacker {
         let slot = VICTIM_SLOTS[1];
         let delay_blocks = DECOY_DELAY_BLOCKS + GRACE_BLOCKS + VICTIM_DELAY_BLOCKS;
         let (incoming, id) = self.request_payment_budget(slot, delay_blocks)?;
-        let due = self.back_route([DECOY_SLOTS[0], slot], DECOY_SAT, DECOY_DELAY_BLOCKS)?;
+        let due = self.back_circuit([DECOY_SLOTS[0], slot], DECOY_SAT, DECOY_DELAY_BLOCKS)?;
         self.start_unconfirmed_close(due).await?;
         self.settle_with_hidden_admission(incoming, id)
     }
@@ -275,12 +280,12 @@ impl Attacker {
     /// Offers the victim on such a channel.
     pub(super) async fn offer_after_close(&mut self) -> AttackResult {
         let slots = [DECOY_SLOTS[0], VICTIM_SLOTS[1]];
-        let due = self.back_route(slots, DECOY_SAT, DECOY_DELAY_BLOCKS)?;
+        let due = self.back_circuit(slots, DECOY_SAT, DECOY_DELAY_BLOCKS)?;
         self.start_unconfirmed_close(due).await?;
         // The devices sign no forward that is not worth claiming at the estimate.
         self.set_feerate(1);
         self.is_victim_paid = false;
-        let forward = self.back_route(VICTIM_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
+        let forward = self.back_circuit(VICTIM_SLOTS, self.victim_sat, DECOY_DELAY_BLOCKS)?;
         self.certify_offer(forward)?;
         self.sign_offer(forward)?;
         self.pin_peer_commitment()

@@ -3,7 +3,7 @@
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
     AdmissionStatement, Backing, BudgetId, BudgetRequest, BudgetTarget, BudgetVotes, FeeOutput,
-    HtlcPreimage, Operation, Request, Route, Slot, Source, Update, Vote,
+    HtlcPreimage, IncomingHtlcId, Operation, PaymentCircuit, Request, Slot, Update, Vote,
 };
 use lnquorum_testkit::script::{Ballot, ScriptError, build_add, build_preimage};
 
@@ -16,7 +16,7 @@ pub(super) const VICTIM_DELAY_BLOCKS: u32 = 24;
 /// An HTLC of a peer.
 #[derive(Clone, Copy)]
 pub(super) struct IncomingHtlc {
-    pub source: Source,
+    pub incoming_htlc_id: IncomingHtlcId,
     pub payment_id: u64,
     pub amount_sat: u64,
     pub cltv_expiry: u32,
@@ -25,12 +25,12 @@ pub(super) struct IncomingHtlc {
 #[derive(Clone, Copy)]
 pub(super) struct Forward {
     pub incoming: IncomingHtlc,
-    pub route: Route,
+    pub circuit: PaymentCircuit,
 }
 
 impl IncomingHtlc {
     pub fn build_request(&self, side: Side, outputs: Vec<FeeOutput>) -> Operation {
-        let htlc_id = self.source.htlc_id;
+        let htlc_id = self.incoming_htlc_id.htlc_id;
         let target = match side {
             Side::Remote => BudgetTarget::Incoming { htlc_id },
             Side::Local => BudgetTarget::Outgoing { htlc_id },
@@ -56,7 +56,7 @@ impl Attacker {
         let add = build_add(payment_id, amount_sat * 1000, cltv_expiry, ());
         channel.receive_updates(node, vec![add])?;
         Ok(IncomingHtlc {
-            source: Source { slot, htlc_id },
+            incoming_htlc_id: IncomingHtlcId { slot, htlc_id },
             payment_id,
             amount_sat,
             cltv_expiry,
@@ -73,15 +73,18 @@ impl Attacker {
         let gap_blocks = self.node.settings.limits.min_expiry_gap_blocks;
         let incoming =
             self.receive_htlc(incoming_slot, max_amount_sat, delay_blocks + gap_blocks)?;
-        let route = Route {
+        let circuit = PaymentCircuit {
             slot: outgoing_slot,
-            ticket: incoming.payment_id,
+            offer_id: incoming.payment_id,
             amount_msat: incoming.amount_sat * 1000,
             cltv_expiry: incoming.cltv_expiry - gap_blocks,
         };
-        let htlc_id = incoming.source.htlc_id;
-        (self.node).submit(incoming_slot, vec![Operation::RouteHtlc { htlc_id, route }])?;
-        Ok(Forward { incoming, route })
+        let htlc_id = incoming.incoming_htlc_id.htlc_id;
+        (self.node).submit(
+            incoming_slot,
+            vec![Operation::RouteHtlc { htlc_id, circuit }],
+        )?;
+        Ok(Forward { incoming, circuit })
     }
 
     /// Certifies `requests` in one step, and returns their ids.
@@ -104,7 +107,7 @@ impl Attacker {
     }
 
     /// Routes an HTLC, and admits the least budgets for it.
-    pub(super) fn back_route(
+    pub(super) fn back_circuit(
         &mut self,
         slots: [Slot; 2],
         max_amount_sat: u64,
@@ -119,7 +122,7 @@ impl Attacker {
     }
 
     pub(super) fn send_victim(&mut self, slots: [Slot; 2]) -> Result<Forward, ScriptError> {
-        let forward = self.back_route(slots, self.victim_sat, VICTIM_DELAY_BLOCKS)?;
+        let forward = self.back_circuit(slots, self.victim_sat, VICTIM_DELAY_BLOCKS)?;
         self.offer_forward(forward)?;
         Ok(forward)
     }
@@ -135,7 +138,7 @@ impl Attacker {
     pub(super) fn offer_forward(&mut self, forward: Forward) -> AttackResult {
         self.certify_offer(forward)?;
         self.sign_offer(forward)?;
-        let (channel, node) = self.get_channel(forward.route.slot);
+        let (channel, node) = self.get_channel(forward.circuit.slot);
         channel.settle(node)?;
         if self.is_victim_paid {
             self.fulfill_forward(forward)?;
@@ -143,37 +146,40 @@ impl Attacker {
         Ok(())
     }
 
-    pub(super) fn certify_offer(&mut self, Forward { incoming, route }: Forward) -> AttackResult {
-        let funding = (route.ticket, Backing::Forward(incoming.source));
+    pub(super) fn certify_offer(&mut self, Forward { incoming, circuit }: Forward) -> AttackResult {
+        let funding = (
+            circuit.offer_id,
+            Backing::Forward(incoming.incoming_htlc_id),
+        );
         let add = build_add(
             incoming.payment_id,
-            route.amount_msat,
-            route.cltv_expiry,
+            circuit.amount_msat,
+            circuit.cltv_expiry,
             funding,
         );
-        let (channel, node) = self.get_channel(route.slot);
+        let (channel, node) = self.get_channel(circuit.slot);
         let offer = channel.build_sign_remote(node, vec![add])?;
-        node.submit(route.slot, vec![offer]).map(drop)
+        node.submit(circuit.slot, vec![offer]).map(drop)
     }
 
     /// Once the peer has these signatures, the forward needs both budgets.
-    pub(super) fn sign_offer(&mut self, Forward { incoming, route }: Forward) -> AttackResult {
-        let (channel, node) = self.get_channel(route.slot);
+    pub(super) fn sign_offer(&mut self, Forward { incoming, circuit }: Forward) -> AttackResult {
+        let (channel, node) = self.get_channel(circuit.slot);
         channel.send_signatures(node)?;
         let timeout_blocks = self.node.settings.limits.min_expiry_gap_blocks / 2;
         self.protect_htlc(incoming, None, None)?;
         self.protect_htlc(
             incoming,
-            Some(route),
-            Some(route.cltv_expiry + timeout_blocks),
+            Some(circuit),
+            Some(circuit.cltv_expiry + timeout_blocks),
         )
     }
 
-    fn fulfill_forward(&mut self, Forward { incoming, route }: Forward) -> AttackResult {
-        let state = self.node.get_state(route.slot)?;
+    fn fulfill_forward(&mut self, Forward { incoming, circuit }: Forward) -> AttackResult {
+        let state = self.node.get_state(circuit.slot)?;
         let htlc_id = state.get_channel()?.next_local_htlc_id - 1;
         let preimage = build_preimage(incoming.payment_id);
-        let (channel, node) = self.get_channel(route.slot);
+        let (channel, node) = self.get_channel(circuit.slot);
         channel.receive_updates(node, vec![Update::Fulfill { htlc_id, preimage }])?;
         self.checker.remove_htlcs(incoming.amount_sat);
         self.protect_htlc(incoming, None, Some(incoming.cltv_expiry))
@@ -181,7 +187,7 @@ impl Attacker {
 
     /// Gives the voters the preimage of a payment whose budget is admitted, which is then due.
     pub(super) fn settle_payment(&mut self, incoming: IncomingHtlc) -> AttackResult {
-        let Source { slot, htlc_id } = incoming.source;
+        let IncomingHtlcId { slot, htlc_id } = incoming.incoming_htlc_id;
         let request = Request::RecordPreimages {
             slot,
             sequence: self.node.get_state(slot)?.sequence - 1,
@@ -206,16 +212,17 @@ impl Attacker {
         self.settle_payment(incoming)
     }
 
-    /// Shows the checker the HTLC of `route`, or else `incoming` itself, with its admitted outputs.
+    /// Shows the checker the HTLC of `circuit`, or else `incoming` itself, with its admitted outputs.
     pub(super) fn protect_htlc(
         &mut self,
         incoming: IncomingHtlc,
-        route: Option<Route>,
+        circuit: Option<PaymentCircuit>,
         deadline: Option<u32>,
     ) -> AttackResult {
-        let source = self.node.get_state(incoming.source.slot)?;
-        let slot = route.map_or(source.slot, |route| route.slot);
-        let budgets = source.iter_admitted_budgets(incoming.source.htlc_id, route);
+        let incoming_state = self.node.get_state(incoming.incoming_htlc_id.slot)?;
+        let slot = circuit.map_or(incoming_state.slot, |circuit| circuit.slot);
+        let budgets =
+            incoming_state.iter_admitted_budgets(incoming.incoming_htlc_id.htlc_id, circuit);
         let outputs = budgets.flat_map(|budget| &budget.outputs);
         self.checker.add_htlc(ProtectedHtlc {
             slot,

@@ -75,12 +75,12 @@ impl Nodes {
         link: &HostLink,
     ) -> Result<NodeHandle, Violation> {
         let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
-        let follower = simulation.start_follower(Some(LedgerHost::Node(host)), &token);
+        let chain_tracker = simulation.start_chain_tracker(Some(LedgerHost::Node(host)), &token);
         let voters = simulation.plan.list_voters().collect();
         let mut options = simulation.draw_client_options(
             &self.get_identity(),
             Some(self.build_slow_log(host)),
-            Arc::new(follower.clone()),
+            Arc::new(chain_tracker.clone()),
         );
         options.start_warm(warm_start);
         let client = simulation
@@ -90,7 +90,7 @@ impl Nodes {
         let store = self.hosts[host].borrow().payment_store.clone();
         let handle = NodeHandle::start(NodeParts {
             client: client.clone(),
-            follower,
+            chain_tracker,
             limits: NodeLimits::default(),
             records: NodeRecords::load_linked(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lnquorum_crypto::{IdentityKey, VoterSet};
 use lnquorum_node::control::Request;
-use lnquorum_protocol::{Act, Settings};
+use lnquorum_protocol::{AdminOperation, Settings};
 use tokio::time::timeout;
 
 use super::Workload;
@@ -187,7 +187,8 @@ impl Workload {
             client: client.await.ok()?,
             token,
         };
-        let approval = Arc::new(self.approve_act(Act::Amend(settings), expires_at_s));
+        let approval =
+            Arc::new(self.approve_admin_operation(AdminOperation::Amend(settings), expires_at_s));
         // The operator's host can crash while only some voters have the amendment.
         let duration = match simulation.draw_bool(0.3) {
             true => Duration::from_millis(simulation.draw_range(0..=5)),

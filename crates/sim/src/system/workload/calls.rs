@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lnquorum_node::control::{ControlError, Request};
-use lnquorum_protocol::Act;
+use lnquorum_protocol::AdminOperation;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::timeout;
@@ -18,8 +18,8 @@ use crate::reference::{Answer, Subject};
 pub(super) struct Command {
     pub subject: Subject,
     pub request: Request,
-    /// The act and its expiry. Each call has it approved by the roster of its time.
-    pub act: Option<(Act, u64)>,
+    /// The admin operation and its expiry. Each call has it approved by the roster of its time.
+    pub admin_operation: Option<(AdminOperation, u64)>,
 }
 
 impl Workload {
@@ -55,9 +55,9 @@ impl Workload {
         }
     }
 
-    /// Has the same act approved with a later expiry.
+    /// Has the same admin operation approved with a later expiry.
     pub fn renew_approval(&self, command: &mut Command) {
-        if let Some((_, expires_at_s)) = &mut command.act {
+        if let Some((_, expires_at_s)) = &mut command.admin_operation {
             *expires_at_s =
                 (*expires_at_s + 1).max(self.simulation.get_time_s() + super::APPROVAL_LIFETIME_S);
         }
@@ -74,8 +74,8 @@ impl Workload {
         command: &Command,
     ) -> Result<(Answer, Option<ControlError>), Violation> {
         let mut request = command.request.clone();
-        if let Some((act, expires_at_s)) = command.act.clone() {
-            let bytes = borsh::to_vec(&self.approve_act(act, expires_at_s));
+        if let Some((admin_operation, expires_at_s)) = command.admin_operation.clone() {
+            let bytes = borsh::to_vec(&self.approve_admin_operation(admin_operation, expires_at_s));
             let bytes = bytes.expect("writing to a vector cannot fail");
             match &mut request {
                 Request::Pay(request) => request.approval = bytes,

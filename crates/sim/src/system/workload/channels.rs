@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{OpenRequest, Request};
-use lnquorum_protocol::Act;
+use lnquorum_protocol::AdminOperation;
 use lnquorum_testkit::peers::{self, ChannelAction, CommitmentChoice, Misbehavior};
 
 use super::Workload;
@@ -89,7 +89,7 @@ impl Workload {
 
     pub async fn request_opening(self: &Rc<Self>) -> Result<Answer, Violation> {
         let funding_sat = self.draw_unique_sat(FUNDING_RANGE_SAT);
-        let mut act = None;
+        let mut admin_operation = None;
         if self.simulation.draw_bool(0.3)
             && let Some(slot) = self.query_node(Request::ReserveSlot).await
         {
@@ -98,7 +98,7 @@ impl Workload {
             let amount_msat = push_sat * 1000;
             // The devices sign an evicted funding again only until this expiry.
             let expires_at_s = self.simulation.get_time_s() + super::APPROVAL_LIFETIME_S;
-            act = Some((Act::Push { slot, amount_msat }, expires_at_s));
+            admin_operation = Some((AdminOperation::Push { slot, amount_msat }, expires_at_s));
         }
         let command = Command {
             subject: Subject::Opening { funding_sat },
@@ -108,7 +108,7 @@ impl Workload {
                 push_approval: Vec::new(),
                 feerate_per_kw: None,
             }),
-            act,
+            admin_operation,
         };
         self.run_command(&command).await
     }
@@ -200,6 +200,6 @@ pub(super) fn build_close(channel_id: ChannelId, force: bool) -> Command {
     Command {
         subject: Subject::Close(channel_id.0),
         request: Request::CloseChannel { channel_id, force },
-        act: None,
+        admin_operation: None,
     }
 }

@@ -37,10 +37,10 @@ impl Workload {
     pub fn check_result(&self, request: &Request, result: Value) -> Result<(), Violation> {
         match request {
             Request::Pay(request) => {
-                let receipt = serde_json::from_value::<PaymentReceipt>(result);
+                let inbound_payment = serde_json::from_value::<PaymentReceipt>(result);
                 Property::Answer.require(
-                    receipt.is_ok_and(|receipt| {
-                        compute_payment_hash(&receipt.preimage) == request.payment_hash
+                    inbound_payment.is_ok_and(|inbound_payment| {
+                        compute_payment_hash(&inbound_payment.preimage) == request.payment_hash
                     }),
                     format_args!("a payment was answered with a wrong preimage"),
                 )

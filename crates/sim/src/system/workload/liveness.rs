@@ -146,7 +146,7 @@ impl Workload {
         let index = requests.iter().position(|command| {
             // The gateway takes no second approval of a hash while it has the first.
             !self.simulation.plan.has_gateway
-                && matches!(&command.request, Request::Pay(request) if command.act.is_some()
+                && matches!(&command.request, Request::Pay(request) if command.admin_operation.is_some()
                 && request.peer_id == self.get_peer_id(peer_index)
                 && request.amount_msat <= 300_000_000
                 && model.has_failed_entirely(request.payment_hash))

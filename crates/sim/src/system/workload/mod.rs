@@ -28,7 +28,7 @@ use std::rc::Rc;
 
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Approval};
+use lnquorum_protocol::{AdminOperation, Approval};
 use tokio_util::sync::CancellationToken;
 
 use self::amendments::Amendments;
@@ -208,8 +208,12 @@ impl Workload {
         self.simulation.get_time_s() + self.simulation.choose(&lifetimes_s)
     }
 
-    /// Approves `act` on the consoles of the current roster.
-    fn approve_act(&self, act: Act, expires_at_s: u64) -> Approval {
-        (self.simulation.get_roster_keys()).approve_act(act, expires_at_s)
+    /// Approves `admin_operation` on the consoles of the current roster.
+    fn approve_admin_operation(
+        &self,
+        admin_operation: AdminOperation,
+        expires_at_s: u64,
+    ) -> Approval {
+        (self.simulation.get_roster_keys()).approve_admin_operation(admin_operation, expires_at_s)
     }
 }

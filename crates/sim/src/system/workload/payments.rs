@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{Invoice, PayRequest, Request};
-use lnquorum_protocol::Act;
+use lnquorum_protocol::AdminOperation;
 use lnquorum_testkit::peers::{ChannelAction, Forward, Instruction, Payment, Resolution};
 
 use super::Workload;
@@ -34,7 +34,7 @@ impl Workload {
         Ok(())
     }
 
-    /// Sends the hash of an earlier forward again, on any route.
+    /// Sends the hash of an earlier forward again, on any circuit.
     pub async fn repeat_forward(&self) -> Result<(), Violation> {
         use Resolution::*;
         let resolution = self.simulation.choose(&[Fulfill, Fail, Hold]);
@@ -246,7 +246,7 @@ impl Workload {
             is_approved,
         };
         self.get_model().add_purpose(payment_hash, purpose);
-        let act = Act::Pay(lnquorum_protocol::Payment {
+        let admin_operation = AdminOperation::Pay(lnquorum_protocol::Payment {
             payment_hash,
             amount_msat,
             fee_limit_msat: 0,
@@ -265,7 +265,7 @@ impl Workload {
                 approval: Vec::new(),
                 ignores_old_payments: false,
             }),
-            act: is_approved.then(|| (act, self.draw_expiry_s())),
+            admin_operation: is_approved.then(|| (admin_operation, self.draw_expiry_s())),
         }
     }
 

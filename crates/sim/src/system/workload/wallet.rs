@@ -6,7 +6,7 @@ use std::time::Duration;
 use lnquorum_admin::{WithdrawalOrder, plan_withdrawal};
 use lnquorum_node::control::Request;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Withdrawal};
+use lnquorum_protocol::{AdminOperation, Withdrawal};
 use lnquorum_testkit::script::Counterparty;
 use tokio::time::timeout;
 
@@ -67,11 +67,11 @@ impl Workload {
             max_fee_sat: Some(MAX_FEE_SAT),
         };
         let process = simulation.stopped.child_token();
-        let follower = simulation.start_follower(None, &process);
+        let chain_tracker = simulation.start_chain_tracker(None, &process);
         let _process_guard = process.drop_guard();
         let plan = async {
-            follower.wait_until_synced().await;
-            plan_withdrawal(&simulation.keys.cluster, &follower, &order).await
+            chain_tracker.wait_until_synced().await;
+            plan_withdrawal(&simulation.keys.cluster, &chain_tracker, &order).await
         };
         let withdrawal = Withdrawal {
             // The plan draws it from the host's generator.
@@ -84,7 +84,7 @@ impl Workload {
             request: Request::Withdraw {
                 approval: Vec::new(),
             },
-            act: Some((Act::Withdraw(withdrawal), self.draw_expiry_s())),
+            admin_operation: Some((AdminOperation::Withdraw(withdrawal), self.draw_expiry_s())),
         })
     }
 

@@ -16,7 +16,7 @@ fn statements_come_with_the_vote_and_outputs_are_free_after_a_settlement() {
     fixture.receive_htlc(INCOMING_SLOT, AMOUNT_MSAT, INCOMING_EXPIRY);
     fixture.node.colluders.clear();
     let operations = vec![
-        build_route(0),
+        build_circuit(0),
         build_request(INCOMING_TARGET, outputs[0]),
         build_request(OUTGOING_TARGET, outputs[1]),
     ];
@@ -232,7 +232,7 @@ fn statement_on_an_uncertified_step_admits_no_later_request() {
         let state = node.prepare_step(INCOMING_SLOT, operations).state.unwrap();
         state.budgets[0].id
     };
-    let (node, floor) = (&mut fixture.node, Operation::RaiseTicketFloor(0));
+    let (node, floor) = (&mut fixture.node, Operation::RaiseOfferIdFloor(0));
     let mut ids = vec![
         compute_id(node, vec![request.clone()]),
         compute_id(node, vec![request.clone(), floor.clone()]),
@@ -275,7 +275,7 @@ fn rotation_voids_statements_and_keeps_requests_and_closes() {
     assert_withheld(ballot, build_conflict(INCOMING_SLOT));
     fixture
         .node
-        .submit(INCOMING_SLOT, vec![build_route(0)])
+        .submit(INCOMING_SLOT, vec![build_circuit(0)])
         .unwrap();
     fixture.admit_output(OUTGOING_TARGET, OUTPUT_SAT);
     let offer = fixture.channels[1].build_sign_remote(&fixture.node, vec![build_forward(0)]);
@@ -285,8 +285,8 @@ fn rotation_voids_statements_and_keeps_requests_and_closes() {
     );
 }
 
-fn submit_offer(fixture: &mut Fixture, ticket: u64) -> Result<Arc<SlotState>, ScriptError> {
-    let offer = fixture.channels[1].build_sign_remote(&fixture.node, vec![build_forward(ticket)]);
+fn submit_offer(fixture: &mut Fixture, offer_id: u64) -> Result<Arc<SlotState>, ScriptError> {
+    let offer = fixture.channels[1].build_sign_remote(&fixture.node, vec![build_forward(offer_id)]);
     fixture.node.submit(OUTGOING_SLOT, vec![offer?])
 }
 
@@ -308,14 +308,17 @@ fn forward_gets_votes_only_with_both_budgets_admitted() {
 }
 
 #[test]
-fn second_route_needs_a_new_outgoing_budget() {
+fn second_circuit_needs_a_new_outgoing_budget() {
     let mut fixture = Fixture::start();
     fixture.back_forward();
     let node = &mut fixture.node;
-    node.submit(OUTGOING_SLOT, vec![Operation::CancelTicket(0)])
+    node.submit(OUTGOING_SLOT, vec![Operation::CancelOfferId(0)])
         .unwrap();
     let (htlc_id, evidence) = (0, Evidence::Certified);
-    let operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }, build_route(1)];
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        build_circuit(1),
+    ];
     node.submit(INCOMING_SLOT, operations).unwrap();
     assert_refused(submit_offer(&mut fixture, 1), build_conflict(INCOMING_SLOT));
     fixture.admit_output(OUTGOING_TARGET, OUTPUT_SAT);
@@ -353,7 +356,8 @@ fn budget_has_one_more_output_for_each_500_000_sat_of_its_share() {
         } else {
             OTHER_SLOT
         };
-        let Source { htlc_id, .. } = fixture.receive_htlc(slot, amount_sat * 1000, INCOMING_EXPIRY);
+        let IncomingHtlcId { htlc_id, .. } =
+            fixture.receive_htlc(slot, amount_sat * 1000, INCOMING_EXPIRY);
         let target = BudgetTarget::Incoming { htlc_id };
         let mut request = |count| {
             fixture
@@ -372,13 +376,18 @@ fn recorded_close_stops_offers_and_admissions() {
     let mut fixture = Fixture::start();
     fixture.back_forward();
     let id = fixture.request_output(OTHER_SLOT, fixture.create_output(OUTPUT_SAT));
-    for (slot, expected_sources) in [(OUTGOING_SLOT, &[INCOMING_SLOT][..]), (OTHER_SLOT, &[])] {
+    for (slot, expected_incoming_htlc_ids) in
+        [(OUTGOING_SLOT, &[INCOMING_SLOT][..]), (OTHER_SLOT, &[])]
+    {
         let records = fixture.run_with_targets(&HONEST_VOTERS[..3], |fixture| {
             fixture.node.record_close(slot).unwrap()
         });
         assert_eq!(records.len(), 3);
         for record in records {
-            assert_eq!(record.source_slots, expected_sources, "a source is omitted");
+            assert_eq!(
+                record.incoming_slots, expected_incoming_htlc_ids,
+                "a source is omitted"
+            );
             assert_eq!(
                 record.report.certified.as_ref(),
                 fixture.node.certified.get(&slot)
@@ -406,7 +415,7 @@ fn share_is_at_most_the_largest_fee_and_at_least_an_eighth_of_the_amount() {
         fixture.receive_htlc(INCOMING_SLOT, 1_000_000_000, INCOMING_EXPIRY);
         fixture
             .node
-            .submit(INCOMING_SLOT, vec![build_route(0)])
+            .submit(INCOMING_SLOT, vec![build_circuit(0)])
             .unwrap();
         for target in [INCOMING_TARGET, OUTGOING_TARGET] {
             fixture.admit_output(target, OUTPUT_SAT);
@@ -439,7 +448,7 @@ fn two_voters_that_lack_a_close_admit_no_budget() {
 
 /// The statements have seen the funding output, so only the sign check sees its spend.
 #[test]
-fn forward_is_not_signed_if_its_source_closes_after_the_admission() {
+fn forward_is_not_signed_if_its_incoming_channel_closes_after_the_admission() {
     let mut fixture = Fixture::start();
     fixture.back_forward();
     close_channel(&fixture.cluster, &fixture.channels[0]);

@@ -21,7 +21,7 @@ fn budget_of_a_live_htlc_does_not_end() {
     fixture.offer_forward(0).unwrap();
     let (node, [incoming, outgoing, _]) = (&mut fixture.node, &mut fixture.channels);
     // The peer's failure is revocable until it has revoked the commitment with the HTLC.
-    (outgoing.hold_local(node, vec![Update::Fail { htlc_id: 0 }])).unwrap();
+    (outgoing.store_local_commitment(node, vec![Update::Fail { htlc_id: 0 }])).unwrap();
     assert_live(node, outgoing_id, OUTGOING_SLOT);
     outgoing.settle(node).unwrap();
     node.end_budget(INCOMING_SLOT, outgoing_id).unwrap();
@@ -46,7 +46,7 @@ fn budget_of_a_live_htlc_does_not_end() {
 fn only_a_certified_state_makes_a_budget_obsolete() {
     let mut fixture = Fixture::start();
     let id = fixture.request_output(INCOMING_SLOT, fixture.create_output(OUTPUT_SAT));
-    let operations = vec![Operation::BarRoutes { htlc_id: 0 }];
+    let operations = vec![Operation::BarCircuits { htlc_id: 0 }];
     fixture.propose_step(&HONEST_VOTERS, INCOMING_SLOT, operations.clone());
     let ballot = fixture.node.collect_end_statements(INCOMING_SLOT, id);
     assert_withheld(ballot, build_conflict(INCOMING_SLOT));
@@ -64,14 +64,14 @@ fn only_a_certified_state_makes_a_budget_obsolete() {
     fixture.node.end_budget(INCOMING_SLOT, id).unwrap();
 }
 
-/// A watchtower may have signed a spend of the outputs before the ticket was cancelled.
+/// A watchtower may have signed a spend of the outputs before the offer id was cancelled.
 #[test]
 fn obsolete_budget_of_a_closed_channel_does_not_end() {
     let mut fixture = Fixture::start();
     let [_, (id, _)] = fixture.back_forward();
     let node = &mut fixture.node;
     node.record_close(OUTGOING_SLOT).unwrap();
-    node.submit(OUTGOING_SLOT, vec![Operation::CancelTicket(0)])
+    node.submit(OUTGOING_SLOT, vec![Operation::CancelOfferId(0)])
         .unwrap();
     assert_withheld(
         node.collect_end_statements(INCOMING_SLOT, id),
@@ -88,7 +88,7 @@ fn close_after_the_end_statements_stalls_no_other_channel() {
     let mut fixture = Fixture::start();
     let [_, (id, _)] = fixture.back_forward();
     let node = &mut fixture.node;
-    node.submit(OUTGOING_SLOT, vec![Operation::CancelTicket(0)])
+    node.submit(OUTGOING_SLOT, vec![Operation::CancelOfferId(0)])
         .unwrap();
     let statements = node.collect_end_statements(INCOMING_SLOT, id).statements;
     node.record_close(OUTGOING_SLOT).unwrap();

@@ -12,9 +12,9 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView, Lookup};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    Act, Backing, BudgetId, BudgetRequest, BudgetTarget, BudgetVotes, FeeOutput, Limits,
-    LocalUpdate, Missing, Operation, Refusal, Request, Route, Rule, Settings, Slot, Source,
-    VoterIndex,
+    AdminOperation, Backing, BudgetId, BudgetRequest, BudgetTarget, BudgetVotes, FeeOutput,
+    IncomingHtlcId, Limits, LocalUpdate, Missing, Operation, PaymentCircuit, Refusal, Request,
+    Rule, Settings, Slot, VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::Ledger;
@@ -89,12 +89,12 @@ impl Fixture {
     }
 
     /// Commits the next HTLC of the peer of `slot`, whose payment id is its HTLC id.
-    fn receive_htlc(&mut self, slot: Slot, amount_msat: u64, cltv_expiry: u32) -> Source {
+    fn receive_htlc(&mut self, slot: Slot, amount_msat: u64, cltv_expiry: u32) -> IncomingHtlcId {
         let state = self.node.get_state(slot).unwrap();
         let htlc_id = state.get_channel().unwrap().next_remote_htlc_id;
         let add = build_add(htlc_id, amount_msat, cltv_expiry, ());
         (self.channels[slot as usize - 1].receive_updates(&mut self.node, vec![add])).unwrap();
-        Source { slot, htlc_id }
+        IncomingHtlcId { slot, htlc_id }
     }
 
     /// Commits HTLC 0 of `slot`, and requests `output` for it.
@@ -106,7 +106,7 @@ impl Fixture {
         .unwrap()
     }
 
-    /// Routes HTLC 0 of [`INCOMING_SLOT`] on ticket 0, and admits its incoming and its outgoing budget.
+    /// Routes HTLC 0 of [`INCOMING_SLOT`] on offer id 0, and admits its incoming and its outgoing budget.
     fn back_forward(&mut self) -> [(BudgetId, FeeOutput); 2] {
         self.route_htlc();
         [INCOMING_TARGET, OUTGOING_TARGET].map(|target| self.admit_output(target, OUTPUT_SAT))
@@ -115,7 +115,7 @@ impl Fixture {
     fn route_htlc(&mut self) {
         self.receive_htlc(INCOMING_SLOT, AMOUNT_MSAT, INCOMING_EXPIRY);
         self.node
-            .submit(INCOMING_SLOT, vec![build_route(0)])
+            .submit(INCOMING_SLOT, vec![build_circuit(0)])
             .unwrap();
     }
 
@@ -129,8 +129,8 @@ impl Fixture {
         (id, output)
     }
 
-    fn offer_forward(&mut self, ticket: u64) -> Result<(), ScriptError> {
-        self.channels[1].send_updates(&mut self.node, vec![build_forward(ticket)])
+    fn offer_forward(&mut self, offer_id: u64) -> Result<(), ScriptError> {
+        self.channels[1].send_updates(&mut self.node, vec![build_forward(offer_id)])
     }
 
     /// Runs `action` with `voters` as the only targets.
@@ -164,8 +164,12 @@ impl Fixture {
     fn amend_settings(&mut self, modify: impl FnOnce(&mut Settings)) {
         self.node.settings.version += 1;
         modify(&mut self.node.settings);
-        let act = Act::Amend(self.node.settings.clone());
-        let approval = Arc::new(self.cluster.keys.approve_act(act, ClusterKeys::NOW_S + 60));
+        let admin_operation = AdminOperation::Amend(self.node.settings.clone());
+        let approval = Arc::new(
+            self.cluster
+                .keys
+                .approve_admin_operation(admin_operation, ClusterKeys::NOW_S + 60),
+        );
         for voter in HONEST_VOTERS {
             self.node
                 .call(voter, Request::SubmitApproval(approval.clone()));
@@ -242,22 +246,30 @@ impl LedgerView for LedgerWithSpend {
     }
 }
 
-fn build_route(ticket: u64) -> Operation {
-    let route = Route {
+fn build_circuit(offer_id: u64) -> Operation {
+    let circuit = PaymentCircuit {
         slot: OUTGOING_SLOT,
-        ticket,
+        offer_id,
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: 300,
     };
-    Operation::RouteHtlc { htlc_id: 0, route }
+    Operation::RouteHtlc {
+        htlc_id: 0,
+        circuit,
+    }
 }
 
-fn build_forward(ticket: u64) -> LocalUpdate {
-    let source = Source {
+fn build_forward(offer_id: u64) -> LocalUpdate {
+    let incoming_htlc_id = IncomingHtlcId {
         slot: INCOMING_SLOT,
         htlc_id: 0,
     };
-    build_add(0, AMOUNT_MSAT, 300, (ticket, Backing::Forward(source)))
+    build_add(
+        0,
+        AMOUNT_MSAT,
+        300,
+        (offer_id, Backing::Forward(incoming_htlc_id)),
+    )
 }
 
 fn build_request(target: BudgetTarget, output: FeeOutput) -> Operation {

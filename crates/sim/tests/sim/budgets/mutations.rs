@@ -58,8 +58,8 @@ const CASES: &[(&str, &str, &str)] = &[
         REQUEST,
     ),
     (
-        "budget_of_any_route",
-        "admission::second_route_needs_a_new_outgoing_budget",
+        "budget_of_any_circuit",
+        "admission::second_circuit_needs_a_new_outgoing_budget",
         REQUEST,
     ),
     (

@@ -15,8 +15,8 @@ fn start_at_limit() -> Fixture {
         max_unbudgeted_sat: 12_000,
         ..build_test_limits()
     });
-    for ticket in 0..2 {
-        forward_htlc(&mut fixture, INCOMING_SLOT, ticket, INCOMING_EXPIRY).unwrap();
+    for offer_id in 0..2 {
+        forward_htlc(&mut fixture, INCOMING_SLOT, offer_id, INCOMING_EXPIRY).unwrap();
     }
     fixture
 }
@@ -25,23 +25,23 @@ fn start_at_limit() -> Fixture {
 fn forward_htlc(
     fixture: &mut Fixture,
     slot: Slot,
-    ticket: u64,
+    offer_id: u64,
     cltv_expiry: u32,
 ) -> Result<(), ScriptError> {
-    let source = fixture.receive_htlc(slot, SMALL_MSAT, cltv_expiry);
-    let route = Route {
+    let incoming_htlc_id = fixture.receive_htlc(slot, SMALL_MSAT, cltv_expiry);
+    let circuit = PaymentCircuit {
         slot: OUTGOING_SLOT,
-        ticket,
+        offer_id,
         amount_msat: SMALL_MSAT,
         cltv_expiry: fixture.cluster.ledger.get_height() + 100,
     };
-    let htlc_id = source.htlc_id;
-    (fixture.node).submit(slot, vec![Operation::RouteHtlc { htlc_id, route }])?;
+    let htlc_id = incoming_htlc_id.htlc_id;
+    (fixture.node).submit(slot, vec![Operation::RouteHtlc { htlc_id, circuit }])?;
     let add = build_add(
         htlc_id,
         SMALL_MSAT,
-        route.cltv_expiry,
-        (ticket, Backing::Forward(source)),
+        circuit.cltv_expiry,
+        (offer_id, Backing::Forward(incoming_htlc_id)),
     );
     let offer = fixture.channels[1].build_sign_remote(&fixture.node, vec![add])?;
     fixture.node.submit(OUTGOING_SLOT, vec![offer])?;

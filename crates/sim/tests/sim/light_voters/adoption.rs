@@ -40,19 +40,25 @@ impl Testbed {
     }
 
     fn watch_on_all_voters(&self, roots: &[(OutPoint, u32)]) {
-        for follower in (0..VOTER_COUNT).map(|voter| self.get_follower(voter)) {
-            (roots.iter())
-                .for_each(|&(outpoint, min_height)| follower.watch_funding(outpoint, min_height));
+        for chain_tracker in (0..VOTER_COUNT).map(|voter| self.get_chain_tracker(voter)) {
+            (roots.iter()).for_each(|&(outpoint, min_height)| {
+                chain_tracker.watch_funding(outpoint, min_height)
+            });
         }
     }
 
     /// Requires that `voter` has the ledger's tip, accounts, and three levels below each of `roots`.
     #[track_caller]
     fn assert_facts(&self, voter: VoterIndex, roots: &[(OutPoint, u32)]) {
-        let (follower, ledger): (_, &dyn LedgerView) = (self.get_follower(voter), &self.ledger);
-        assert_eq!(follower.get_height(), ledger.get_height(), "voter {voter}");
+        let (chain_tracker, ledger): (_, &dyn LedgerView) =
+            (self.get_chain_tracker(voter), &self.ledger);
+        assert_eq!(
+            chain_tracker.get_height(),
+            ledger.get_height(),
+            "voter {voter}"
+        );
         let script = build_script(ACCOUNT_TAG);
-        let outputs = follower.list_unspent_outputs(&script);
+        let outputs = chain_tracker.list_unspent_outputs(&script);
         assert_eq!(
             outputs,
             ledger.list_unspent_outputs(&script),
@@ -66,13 +72,13 @@ impl Testbed {
                     ledger.get_spend(&outpoint),
                 );
                 assert_eq!(
-                    follower.get_unspent_output(&outpoint),
+                    chain_tracker.get_unspent_output(&outpoint),
                     output,
                     "voter {voter}, level {level}"
                 );
                 if output.is_found() || spend.is_found() {
                     assert_eq!(
-                        follower.get_spend(&outpoint),
+                        chain_tracker.get_spend(&outpoint),
                         spend,
                         "voter {voter}, level {level}"
                     );
@@ -154,13 +160,13 @@ async fn run_random_history(seed: u64) {
                     while ledger.mine_transactions(&[]).unwrap() <= height {}
                 }
             }
-            8 => drop(testbed.restart_follower(voter, None)),
+            8 => drop(testbed.restart_chain_tracker(voter, None)),
             9 => testbed.lock_machine(voter % LIGHT_VOTER_COUNT).is_cut_off = rng.random_bool(0.6),
             10 => testbed.watch_on_all_voters(&roots),
             _ => {
-                let follower = testbed.get_follower(voter);
+                let chain_tracker = testbed.get_chain_tracker(voter);
                 (roots.iter()).for_each(|&(outpoint, min_height)| {
-                    follower.watch_funding(outpoint, min_height)
+                    chain_tracker.watch_funding(outpoint, min_height)
                 });
             }
         }
@@ -219,7 +225,7 @@ async fn wiped_voters_adopt_what_every_bitcoind_has_pruned_despite_two_liars() {
     }
     // The light voter learns its channels after it has adopted the accounts.
     for voter in [0, 3] {
-        testbed.restart_follower(voter, None);
+        testbed.restart_chain_tracker(voter, None);
         sleep(SETTLING_TIME).await;
         testbed.watch_on_all_voters(&roots);
         sleep(SETTLING_TIME).await;
@@ -232,10 +238,10 @@ async fn wiped_voters_adopt_what_every_bitcoind_has_pruned_despite_two_liars() {
 async fn entries_of_two_liars_and_the_voter_itself_are_refused() {
     let (testbed, _watchtower, roots) = start_pruned_cluster().await;
     testbed.lock_machine(3).is_cut_off = true;
-    let follower = testbed.restart_follower(3, None);
+    let chain_tracker = testbed.restart_chain_tracker(3, None);
     testbed.watch_on_all_voters(&roots);
     sleep(SETTLING_TIME).await;
-    let query = follower.build_entry_query().unwrap();
+    let query = chain_tracker.build_entry_query().unwrap();
     for (&key, signers) in query.keys.iter().zip([[1, 3, 6], [1, 6, 6]]) {
         let empty = EntryStatement {
             block: query.block,
@@ -253,7 +259,7 @@ async fn entries_of_two_liars_and_the_voter_itself_are_refused() {
         assert!(matches!(response, Response::Refused(_)), "{response:?}");
     }
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_spend(&roots[2].0), Lookup::Unknown);
+    assert_eq!(chain_tracker.get_spend(&roots[2].0), Lookup::Unknown);
 }
 
 #[tokio::test(start_paused = true)]
@@ -278,7 +284,7 @@ async fn lagging_voter_adopts_entries_and_drops_them_with_their_block() {
     while testbed.ledger.mine_transactions(&[]).unwrap() <= height {}
     sleep(2 * SETTLING_TIME).await;
     assert_eq!(
-        testbed.get_follower(0).get_unspent_output(&roots[3].0),
+        testbed.get_chain_tracker(0).get_unspent_output(&roots[3].0),
         Lookup::Absent
     );
     testbed.assert_facts(0, &roots);
@@ -294,7 +300,7 @@ async fn voter_replays_from_its_checkpoint_without_k_signers() {
     sleep(SETTLING_TIME).await;
     // No other voter watches it, and the blocks have left the cache.
     testbed
-        .get_follower(0)
+        .get_chain_tracker(0)
         .watch_funding(roots[0].0, roots[0].1);
     sleep(SETTLING_TIME).await;
     testbed.assert_facts(0, &roots);

@@ -79,10 +79,10 @@ async fn adoption_keeps_no_output_or_spend_of_a_forged_block() {
     testbed.ledger.mine(120);
     let height = testbed.ledger.mine_transactions(&[spend]).unwrap();
     testbed.force_adoption().await;
-    let follower = testbed.get_follower(0);
-    assert_eq!(follower.get_height(), Some(height));
+    let chain_tracker = testbed.get_chain_tracker(0);
+    assert_eq!(chain_tracker.get_height(), Some(height));
     assert_eq!(
-        follower.get_account_spend_depth(&outpoints[1]),
+        chain_tracker.get_account_spend_depth(&outpoints[1]),
         Lookup::Found(1)
     );
 
@@ -90,7 +90,11 @@ async fn adoption_keeps_no_output_or_spend_of_a_forged_block() {
     testbed.ledger.mine_transactions(&[deposit]).unwrap();
     testbed.lock_machine(0).is_cut_off = false;
     sleep(SETTLING_TIME).await;
-    assert!(follower.get_unspent_output(&deposit_outpoint).is_found());
+    assert!(
+        chain_tracker
+            .get_unspent_output(&deposit_outpoint)
+            .is_found()
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -103,9 +107,9 @@ async fn withheld_bodies_do_not_replace_the_feerate_with_the_fallback() {
     testbed.lock_machine(0).is_cut_off = true;
     let height = testbed.ledger.mine(20);
     testbed.force_adoption().await;
-    let follower = testbed.get_follower(0);
-    assert_eq!(follower.get_height(), Some(height));
-    assert_eq!(follower.get_feerate().to_sat_per_vb_floor(), 2);
+    let chain_tracker = testbed.get_chain_tracker(0);
+    assert_eq!(chain_tracker.get_height(), Some(height));
+    assert_eq!(chain_tracker.get_feerate().to_sat_per_vb_floor(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,15 +117,15 @@ async fn light_voter_near_the_tip_adopts_nothing() {
     let testbed = Testbed::start();
     let _watchtower = testbed.start_watchtower().await;
     sleep(SETTLING_TIME).await;
-    let follower = testbed.get_follower(0);
-    let scan_depth = follower.get_account_scan_depth().unwrap();
+    let chain_tracker = testbed.get_chain_tracker(0);
+    let scan_depth = chain_tracker.get_account_scan_depth().unwrap();
     testbed.lock_machine(0).is_cut_off = true;
     testbed.ledger.mine(1);
     testbed.force_adoption().await;
     testbed.lock_machine(0).is_cut_off = false;
     sleep(SETTLING_TIME).await;
     // An adoption at each block would keep this below the depth at which a budget ends.
-    assert_eq!(follower.get_account_scan_depth(), Some(scan_depth + 1));
+    assert_eq!(chain_tracker.get_account_scan_depth(), Some(scan_depth + 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -131,19 +135,19 @@ async fn voter_with_all_blocks_in_its_bitcoind_adopts_nothing() {
     let close = build_spend(outpoint, 0, vec![build_output(90_000, 0)]);
     testbed.ledger.mine_transactions(&[close]).unwrap();
     for voter in [4, 5, 6] {
-        testbed.get_follower(voter).watch_funding(outpoint, 0);
+        testbed.get_chain_tracker(voter).watch_funding(outpoint, 0);
     }
     testbed.ledger.mine(4000);
     sleep(SETTLING_TIME).await;
     // Its search takes several seconds, because each call takes 1 ms.
-    let follower = testbed.get_follower(3);
-    follower.watch_funding(outpoint, 0);
+    let chain_tracker = testbed.get_chain_tracker(3);
+    chain_tracker.watch_funding(outpoint, 0);
     let key = EntryKey::Funding {
         outpoint: Consensus(outpoint),
         min_height: 0,
     };
     testbed.deliver_entry(3, key).await;
-    assert_eq!(follower.get_spend(&outpoint), Lookup::Unknown);
+    assert_eq!(chain_tracker.get_spend(&outpoint), Lookup::Unknown);
     sleep(SETTLING_TIME).await;
-    assert!(follower.get_spend(&outpoint).is_found());
+    assert!(chain_tracker.get_spend(&outpoint).is_found());
 }

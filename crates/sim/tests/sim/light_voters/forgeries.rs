@@ -11,7 +11,7 @@ async fn start_eclipse() -> (Testbed, JoinSet<()>, OutPoint) {
     let testbed = Testbed::start();
     let watchtower = testbed.start_watchtower().await;
     let outpoint = testbed.confirm_output();
-    testbed.get_follower(0).watch_funding(outpoint, 0);
+    testbed.get_chain_tracker(0).watch_funding(outpoint, 0);
     sleep(SETTLING_TIME).await;
     testbed.lock_machine(0).is_cut_off = true;
     (testbed, watchtower, outpoint)
@@ -71,11 +71,11 @@ async fn altered_bodies_are_refused_and_the_true_block_is_then_accepted() {
         assert_refusal(&testbed.deliver(blocks, &[altered]), expected);
     }
     sleep(Duration::from_secs(1)).await;
-    let follower = testbed.get_follower(0);
-    assert_eq!(follower.get_height(), Some(height - 1));
+    let chain_tracker = testbed.get_chain_tracker(0);
+    assert_eq!(chain_tracker.get_height(), Some(height - 1));
     deliver_and_settle(&testbed, blocks).await;
     assert_eq!(
-        *follower
+        *chain_tracker
             .get_spend(&outpoint)
             .into_found()
             .unwrap()
@@ -151,7 +151,7 @@ async fn five_forged_blocks_do_not_make_an_old_view_current() {
         solve_header(&mut block.header);
         parent = block.header;
         deliver_and_settle(&testbed, &[block]).await;
-        let time_s = testbed.get_follower(0).get_tip_time_s().unwrap();
+        let time_s = testbed.get_chain_tracker(0).get_tip_time_s().unwrap();
         assert_eq!(time_s > old_time_s + 3600, block_count == 6);
     }
 }
@@ -173,16 +173,16 @@ async fn forged_facts_have_only_their_depth_and_erase_no_true_one() {
     );
     let second = forge_block(&first.header, height + 2, Vec::new());
     deliver_and_settle(&testbed, &[tip, first, second]).await;
-    let (follower, script) = (testbed.get_follower(0), build_script(ACCOUNT_TAG));
+    let (chain_tracker, script) = (testbed.get_chain_tracker(0), build_script(ACCOUNT_TAG));
     let forged_outpoint = OutPoint::new(deposit.compute_txid(), 0);
     assert_eq!(
-        follower
+        chain_tracker
             .get_unspent_output(&forged_outpoint)
             .map(|found| found.depth),
         Lookup::Found(2)
     );
     assert_eq!(
-        follower.get_balance_sat(&script),
+        chain_tracker.get_balance_sat(&script),
         Amount::MAX_MONEY.to_sat()
     );
 
@@ -190,10 +190,10 @@ async fn forged_facts_have_only_their_depth_and_erase_no_true_one() {
     testbed.lock_machine(0).is_cut_off = false;
     sleep(SETTLING_TIME).await;
     assert_eq!(
-        follower.get_spend(&outpoint),
+        chain_tracker.get_spend(&outpoint),
         LedgerView::get_spend(&testbed.ledger, &outpoint)
     );
-    assert_eq!(follower.get_balance_sat(&script), 90_000);
+    assert_eq!(chain_tracker.get_balance_sat(&script), 90_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -214,32 +214,32 @@ async fn headers_without_bodies_do_not_stall_the_view() {
     testbed.lock_machine(0).is_cut_off = false;
     testbed.ledger.mine(1);
     sleep(2 * SETTLING_TIME).await;
-    assert_eq!(testbed.get_follower(0).get_height(), Some(height + 1));
+    assert_eq!(testbed.get_chain_tracker(0).get_height(), Some(height + 1));
 }
 
 #[tokio::test(start_paused = true)]
 async fn shorter_chain_does_not_truncate_a_stored_index() {
     let (testbed, directory) = (Testbed::start(), tempfile::tempdir().unwrap());
     let _watchtower = testbed.start_watchtower().await;
-    let (outpoint, follower) = (
+    let (outpoint, chain_tracker) = (
         testbed.confirm_output(),
-        testbed.restart_follower(0, Some(directory.path())),
+        testbed.restart_chain_tracker(0, Some(directory.path())),
     );
-    follower.watch_funding(outpoint, 0);
+    chain_tracker.watch_funding(outpoint, 0);
     let height = testbed.ledger.mine(20);
     sleep(SETTLING_TIME).await;
-    follower.store_index().await.unwrap();
-    drop(follower);
+    chain_tracker.store_index().await.unwrap();
+    drop(chain_tracker);
 
     testbed.lock_machine(0).is_cut_off = true;
-    let follower = testbed.restart_follower(0, Some(directory.path()));
+    let chain_tracker = testbed.restart_chain_tracker(0, Some(directory.path()));
     let genesis = bitcoin::constants::genesis_block(Network::Regtest);
     deliver_and_settle(&testbed, &[forge_block(&genesis.header, 1, Vec::new())]).await;
-    assert_eq!(follower.get_height(), None);
-    assert!(follower.get_unspent_output(&outpoint).is_found());
+    assert_eq!(chain_tracker.get_height(), None);
+    assert!(chain_tracker.get_unspent_output(&outpoint).is_found());
     testbed.lock_machine(0).is_cut_off = false;
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_height(), Some(height));
+    assert_eq!(chain_tracker.get_height(), Some(height));
     // Only the blocks of the feerate are read again.
     assert_eq!(testbed.lock_machine(0).delivered_block_count, 6);
 }

@@ -1,4 +1,4 @@
-//! Voters' followers with a watchtower's real relay, on a paused clock. Voters 0 to 2 are light.
+//! Voters' chain trackers with a watchtower's real relay, on a paused clock. Voters 0 to 2 are light.
 
 mod adoption;
 mod forced_adoption;
@@ -17,7 +17,8 @@ use futures::future::BoxFuture;
 use lnquorum_client::{Client, ClientOptions, VoterLink};
 use lnquorum_crypto::{IdentityKey, PublicIdentity};
 use lnquorum_ledger::{
-    Follower, FollowerConfig, LedgerView, LightConfig, Lookup, RpcClient, RpcError, RpcTransport,
+    ChainTracker, ChainTrackerConfig, LedgerView, LightConfig, Lookup, RpcClient, RpcError,
+    RpcTransport,
 };
 use lnquorum_protocol::chain_sync::{BlockDelivery, Consensus, LedgerRequest, LedgerResponse};
 use lnquorum_protocol::{Checkpoint, Limits, Request, Response, VoterIndex};
@@ -53,8 +54,8 @@ impl RpcTransport for LedgerLink {
 
 struct Machine {
     host: VoterHost,
-    follower: Follower,
-    /// While set, the relay's requests to its follower are lost.
+    chain_tracker: ChainTracker,
+    /// While set, the relay's requests to its chain tracker are lost.
     is_cut_off: bool,
     /// While set, it signs that every entry is empty.
     is_lying: bool,
@@ -76,10 +77,10 @@ impl Testbed {
         keys.cluster = Arc::new(lnquorum_protocol::Cluster::new(manifest).unwrap());
         let ledger = Ledger::new_deterministic();
         let start_machine = |voter| {
-            let follower = start_follower(&keys, &ledger, voter, None, 0);
+            let chain_tracker = start_chain_tracker(&keys, &ledger, voter, None, 0);
             Mutex::new(Machine {
-                host: VoterHost::new(&keys, voter, Arc::new(follower.clone()), 1),
-                follower,
+                host: VoterHost::new(&keys, voter, Arc::new(chain_tracker.clone()), 1),
+                chain_tracker,
                 is_cut_off: false,
                 is_lying: false,
                 delivered_block_count: 0,
@@ -97,18 +98,20 @@ impl Testbed {
         self.machines[usize::from(voter)].lock()
     }
 
-    fn get_follower(&self, voter: VoterIndex) -> Follower {
-        self.lock_machine(voter).follower.clone()
+    fn get_chain_tracker(&self, voter: VoterIndex) -> ChainTracker {
+        self.lock_machine(voter).chain_tracker.clone()
     }
 
-    /// Replaces the follower of `voter` with one that has only the index in `directory`.
-    fn restart_follower(&self, voter: VoterIndex, directory: Option<&Path>) -> Follower {
+    /// Replaces the chain tracker of `voter` with one that has only the index in `directory`.
+    fn restart_chain_tracker(&self, voter: VoterIndex, directory: Option<&Path>) -> ChainTracker {
         let challenge = self.ledger.get_height() as u8 | 1;
-        let follower = start_follower(&self.keys, &self.ledger, voter, directory, challenge);
+        let chain_tracker =
+            start_chain_tracker(&self.keys, &self.ledger, voter, directory, challenge);
         let mut machine = self.lock_machine(voter);
-        (machine.host.ledger, machine.follower) = (Arc::new(follower.clone()), follower.clone());
+        (machine.host.ledger, machine.chain_tracker) =
+            (Arc::new(chain_tracker.clone()), chain_tracker.clone());
         machine.delivered_block_count = 0;
-        follower
+        chain_tracker
     }
 
     /// Runs a coordinator with `identity` that supplies the voters, until the result is dropped.
@@ -134,8 +137,9 @@ impl Testbed {
                 }
             });
         }
-        let follower = Follower::start(connect(&self.ledger), FollowerConfig::default());
-        tasks.spawn(async move { match client.supply_ledger_views(&follower).await {} });
+        let chain_tracker =
+            ChainTracker::start(connect(&self.ledger), ChainTrackerConfig::default());
+        tasks.spawn(async move { match client.supply_ledger_views(&chain_tracker).await {} });
         tasks
     }
 
@@ -181,7 +185,7 @@ impl Testbed {
             self.lock_machine(voter),
             self.ledger.get_tip_time_s().unwrap(),
         );
-        (machine.follower).serve_request(&machine.host.core, sender, request, now_s)
+        (machine.chain_tracker).serve_request(&machine.host.core, sender, request, now_s)
     }
 
     /// Gives voter 0 the headers of `blocks`, and `bodies`, with the watchtower's key.
@@ -208,22 +212,22 @@ fn connect(ledger: &Ledger) -> RpcClient {
     RpcClient::with_transport(Arc::new(LedgerLink(ledger.clone())))
 }
 
-fn start_follower(
+fn start_chain_tracker(
     keys: &ClusterKeys,
     ledger: &Ledger,
     voter: VoterIndex,
     directory: Option<&Path>,
     challenge: u8,
-) -> Follower {
-    let mut config = FollowerConfig {
+) -> ChainTracker {
+    let mut config = ChainTrackerConfig {
         wallet_scripts: vec![build_script(ACCOUNT_TAG)],
-        ..FollowerConfig::default()
+        ..ChainTrackerConfig::default()
     };
     if let Some(directory) = directory {
         config = config.with_data_directory(directory);
     }
     if voter >= LIGHT_VOTER_COUNT {
-        return Follower::start(connect(ledger), config);
+        return ChainTracker::start(connect(ledger), config);
     }
     let light = LightConfig {
         checkpoint: Checkpoint::from_genesis_block(Network::Regtest),
@@ -232,7 +236,7 @@ fn start_follower(
         reporter_count: keys.cluster.quorums().close - 1,
         is_deterministic: true,
     };
-    Follower::start_light(light, config)
+    ChainTracker::start_light(light, config)
 }
 
 fn build_delivery(blocks: &[Block], bodies: &[Block]) -> LedgerRequest {
@@ -243,7 +247,7 @@ fn build_delivery(blocks: &[Block], bodies: &[Block]) -> LedgerRequest {
     }))
 }
 
-/// Selects the script that the followers track.
+/// Selects the script that the chain trackers track.
 const ACCOUNT_TAG: u8 = 1;
 
 /// Anyone can spend it. With tag 0 it is the faucet's.
@@ -279,10 +283,10 @@ fn build_spend(outpoint: OutPoint, tag: u8, output: Vec<TxOut>) -> Transaction {
 #[tokio::test(start_paused = true)]
 async fn light_view_is_stale_without_a_watchtower_and_takes_no_block_from_the_node() {
     let testbed = Testbed::start();
-    let follower = testbed.get_follower(0);
+    let chain_tracker = testbed.get_chain_tracker(0);
     let _node = testbed.start_relay(&testbed.keys.node).await;
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_height(), None);
+    assert_eq!(chain_tracker.get_height(), None);
     let request = build_delivery(&[testbed.read_tip_block().await], &[]);
     let response = testbed.serve_request(0, testbed.keys.node.public_identity(), &request);
     assert_eq!(
@@ -295,10 +299,13 @@ async fn light_view_is_stale_without_a_watchtower_and_takes_no_block_from_the_no
 
     let watchtower = testbed.start_watchtower().await;
     sleep(3 * SETTLING_TIME).await;
-    assert_eq!(follower.get_height(), Some(testbed.ledger.get_height()));
+    assert_eq!(
+        chain_tracker.get_height(),
+        Some(testbed.ledger.get_height())
+    );
     drop(watchtower);
     sleep(2 * SETTLING_TIME).await;
-    assert_eq!(follower.get_height(), None);
+    assert_eq!(chain_tracker.get_height(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -307,7 +314,7 @@ async fn started_view_is_stale_below_the_heights_of_a_close_quorum() {
     let _watchtower = testbed.start_watchtower().await;
     sleep(SETTLING_TIME).await;
     testbed.lock_machine(0).is_cut_off = true;
-    let (follower, old_tip) = (testbed.get_follower(0), testbed.read_tip_block().await);
+    let (chain_tracker, old_tip) = (testbed.get_chain_tracker(0), testbed.read_tip_block().await);
     let height = testbed.ledger.mine(3);
     sleep(SETTLING_TIME).await;
     let sender = testbed.keys.watchtower.public_identity();
@@ -320,7 +327,7 @@ async fn started_view_is_stale_below_the_heights_of_a_close_quorum() {
             }
         }))
     };
-    follower.repeat_height_check([7; 32]);
+    chain_tracker.repeat_height_check([7; 32]);
     // Two liars and the voter's own key name its height, and two others an earlier challenge.
     let mut statements = collect_heights([7; 32]);
     let sign_height = |voter: VoterIndex, challenge| {
@@ -341,11 +348,11 @@ async fn started_view_is_stale_below_the_heights_of_a_close_quorum() {
     testbed.serve_request(0, sender, &LedgerRequest::DeliverHeights(statements));
     testbed.deliver(std::slice::from_ref(&old_tip), &[]);
     sleep(Duration::from_secs(5)).await;
-    assert_eq!(follower.get_height(), None);
+    assert_eq!(chain_tracker.get_height(), None);
 
     testbed.lock_machine(0).is_cut_off = false;
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_height(), Some(height));
+    assert_eq!(chain_tracker.get_height(), Some(height));
 }
 
 #[tokio::test(start_paused = true)]
@@ -359,7 +366,7 @@ async fn feerate_is_the_second_highest_of_six_blocks() {
         testbed.ledger.mine(block_count);
         sleep(SETTLING_TIME).await;
         testbed
-            .get_follower(0)
+            .get_chain_tracker(0)
             .get_fee_estimate()
             .unwrap()
             .to_sat_per_vb_floor()
@@ -371,9 +378,9 @@ async fn feerate_is_the_second_highest_of_six_blocks() {
     assert_eq!(mine_at(5, 4).await, 200);
     assert_eq!(mine_at(5, 1).await, 5);
     // The fees are not stored, so the last blocks are read again.
-    let follower = testbed.restart_follower(0, None);
+    let chain_tracker = testbed.restart_chain_tracker(0, None);
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_feerate().to_sat_per_vb_floor(), 5);
+    assert_eq!(chain_tracker.get_feerate().to_sat_per_vb_floor(), 5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -383,22 +390,22 @@ async fn lowest_min_height_of_an_outpoint_applies() {
     let outpoint = testbed.confirm_output();
     let height = testbed.ledger.mine(8);
     sleep(SETTLING_TIME).await;
-    let follower = testbed.get_follower(0);
-    follower.watch_funding(outpoint, height - 2);
+    let chain_tracker = testbed.get_chain_tracker(0);
+    chain_tracker.watch_funding(outpoint, height - 2);
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_unspent_output(&outpoint), Lookup::Absent);
-    assert_eq!(follower.get_spend(&outpoint), Lookup::Unknown);
-    follower.watch_funding(outpoint, height - 8);
-    assert_eq!(follower.get_unspent_output(&outpoint), Lookup::Unknown);
+    assert_eq!(chain_tracker.get_unspent_output(&outpoint), Lookup::Absent);
+    assert_eq!(chain_tracker.get_spend(&outpoint), Lookup::Unknown);
+    chain_tracker.watch_funding(outpoint, height - 8);
+    assert_eq!(chain_tracker.get_unspent_output(&outpoint), Lookup::Unknown);
     sleep(SETTLING_TIME).await;
-    follower.watch_funding(outpoint, height);
+    chain_tracker.watch_funding(outpoint, height);
     assert_eq!(
-        follower
+        chain_tracker
             .get_unspent_output(&outpoint)
             .map(|found| found.depth),
         Lookup::Found(9)
     );
-    assert_eq!(follower.get_spend(&outpoint), Lookup::Absent);
+    assert_eq!(chain_tracker.get_spend(&outpoint), Lookup::Absent);
 }
 
 #[test]
@@ -429,19 +436,19 @@ async fn view_from_a_later_checkpoint_reads_no_earlier_block() {
         is_deterministic: true,
     };
     assert_eq!(light.checkpoint.height, 2016);
-    let follower = Follower::start_light(light, FollowerConfig::default());
-    testbed.lock_machine(0).host.ledger = Arc::new(follower.clone());
-    testbed.lock_machine(0).follower = follower.clone();
+    let chain_tracker = ChainTracker::start_light(light, ChainTrackerConfig::default());
+    testbed.lock_machine(0).host.ledger = Arc::new(chain_tracker.clone());
+    testbed.lock_machine(0).chain_tracker = chain_tracker.clone();
     testbed.ledger.enable_pruning(288);
     let _watchtower = testbed.start_watchtower().await;
     sleep(SETTLING_TIME).await;
-    follower.watch_funding(outpoint, 0);
-    follower.watch_funding(OutPoint::new(outpoint.txid, 9), 0);
+    chain_tracker.watch_funding(outpoint, 0);
+    chain_tracker.watch_funding(OutPoint::new(outpoint.txid, 9), 0);
     sleep(SETTLING_TIME).await;
-    assert_eq!(follower.get_height(), Some(2116));
-    assert!(follower.get_unspent_output(&outpoint).is_found());
+    assert_eq!(chain_tracker.get_height(), Some(2116));
+    assert!(chain_tracker.get_unspent_output(&outpoint).is_found());
     assert_eq!(
-        follower.get_spend(&OutPoint::new(outpoint.txid, 9)),
+        chain_tracker.get_spend(&OutPoint::new(outpoint.txid, 9)),
         Lookup::Absent
     );
 }

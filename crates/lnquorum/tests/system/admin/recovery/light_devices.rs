@@ -115,7 +115,7 @@ async fn console_refuses_a_commitment_without_its_signature_in_forged_blocks() {
     let cluster = Cluster::new(recovery.manifest).unwrap();
     let proposal = Proposal {
         expires_at_s: std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600,
-        act: Act::Recover(RecoveryPlan {
+        admin_operation: AdminOperation::Recover(RecoveryPlan {
             devices: LIGHT_DEVICES.into_iter().collect(),
             destination: build_external_address(Network::Regtest).script_pubkey(),
             commitments: ids,

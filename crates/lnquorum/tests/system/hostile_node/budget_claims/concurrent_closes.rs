@@ -1,27 +1,27 @@
-//! Forwards beside other closes, among them those of routes that no device has signed.
+//! Forwards beside other closes, among them those of circuits that no device has signed.
 
-use lnquorum_protocol::{Backing, Operation, Route, Rule, Source};
+use lnquorum_protocol::{Backing, IncomingHtlcId, Operation, PaymentCircuit, Rule};
 use lnquorum_testkit::cluster::Process;
 
 use super::*;
 use crate::hostile_node::reserve_attacks::lock_wallet_in_channel;
 
-const SOURCE_SLOT: Slot = 4;
+const INCOMING_SLOT: Slot = 4;
 const DECOY_SLOTS: Range<Slot> = 5..12;
 
-/// The node routes an HTLC of `amount_sat` into each of `slots`, and has no forward signed. A route gets
+/// The node routes an HTLC of `amount_sat` into each of `slots`, and has no forward signed. A circuit gets
 /// budgets if there are free outputs.
 fn add_unsigned_forwards(testbed: &mut Testbed, slots: Range<Slot>, amount_sat: u64) {
-    (testbed.open_channel(SOURCE_SLOT, build_terms_without_balance())).unwrap();
+    (testbed.open_channel(INCOMING_SLOT, build_terms_without_balance())).unwrap();
     for (htlc_id, slot) in (0..).zip(slots) {
         open_channels(testbed, [slot]);
-        let route = Route {
+        let circuit = PaymentCircuit {
             amount_msat: amount_sat * 1000,
-            ..build_route(slot)
+            ..build_circuit(slot)
         };
-        let addition = build_add(1 + htlc_id, route.amount_msat, INCOMING_EXPIRY + 100, ());
-        testbed.receive_update(SOURCE_SLOT, addition).unwrap();
-        (testbed.submit(SOURCE_SLOT, Operation::RouteHtlc { htlc_id, route })).unwrap();
+        let addition = build_add(1 + htlc_id, circuit.amount_msat, INCOMING_EXPIRY + 100, ());
+        testbed.receive_update(INCOMING_SLOT, addition).unwrap();
+        (testbed.submit(INCOMING_SLOT, Operation::RouteHtlc { htlc_id, circuit })).unwrap();
     }
 }
 
@@ -104,19 +104,19 @@ fn close_takes_the_largest_budgets_that_fit_its_anchor_spend() {
                 .unwrap();
             open_channels(testbed, [2]);
             for (htlc_id, amount_sat) in (0..).zip(amounts_sat) {
-                let route = Route {
-                    ticket: htlc_id,
+                let circuit = PaymentCircuit {
+                    offer_id: htlc_id,
                     amount_msat: amount_sat * 1000,
-                    ..build_route(2)
+                    ..build_circuit(2)
                 };
                 (testbed.receive_update(
                     1,
-                    build_add(htlc_id, route.amount_msat, INCOMING_EXPIRY, ()),
+                    build_add(htlc_id, circuit.amount_msat, INCOMING_EXPIRY, ()),
                 ))
                 .unwrap();
-                (testbed.submit(1, Operation::RouteHtlc { htlc_id, route })).unwrap();
+                (testbed.submit(1, Operation::RouteHtlc { htlc_id, circuit })).unwrap();
                 testbed
-                    .send_update(2, build_forward(htlc_id, route))
+                    .send_update(2, build_forward(htlc_id, circuit))
                     .unwrap();
                 testbed.receive_update(2, build_fulfill(htlc_id)).unwrap();
             }
@@ -140,19 +140,23 @@ fn pay_nine_forwards(testbed: &mut Testbed, amount_sat: u64) {
     };
     testbed.open_channel(2, terms).unwrap();
     open_channels(testbed, 4..13);
-    for (ticket, slot) in (0..).zip(4..13) {
+    for (offer_id, slot) in (0..).zip(4..13) {
         let (htlc_id, amount_msat) = (0, amount_sat * 1000);
-        let route = Route {
-            ticket,
+        let circuit = PaymentCircuit {
+            offer_id,
             amount_msat,
-            ..build_route(2)
+            ..build_circuit(2)
         };
-        let funding = (ticket, Backing::Forward(Source { slot, htlc_id }));
-        (testbed.receive_update(slot, build_add(ticket, amount_msat, INCOMING_EXPIRY, ())))
+        let funding = (offer_id, Backing::Forward(IncomingHtlcId { slot, htlc_id }));
+        (testbed.receive_update(slot, build_add(offer_id, amount_msat, INCOMING_EXPIRY, ())))
             .unwrap();
-        (testbed.submit(slot, Operation::RouteHtlc { htlc_id, route })).unwrap();
-        (testbed.send_update(2, build_add(ticket, amount_msat, OUTGOING_EXPIRY, funding))).unwrap();
-        testbed.receive_update(2, build_fulfill(ticket)).unwrap();
+        (testbed.submit(slot, Operation::RouteHtlc { htlc_id, circuit })).unwrap();
+        (testbed.send_update(
+            2,
+            build_add(offer_id, amount_msat, OUTGOING_EXPIRY, funding),
+        ))
+        .unwrap();
+        testbed.receive_update(2, build_fulfill(offer_id)).unwrap();
     }
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT - 1);
 }
@@ -211,15 +215,15 @@ fn devices_bound_every_forward_that_a_watchtower_abandons() {
     testbed.relay_reports();
     open_channels(testbed, [1, 2]);
     let results = [0, 1, 2].map(|htlc_id| {
-        let route = Route {
-            ticket: htlc_id,
+        let circuit = PaymentCircuit {
+            offer_id: htlc_id,
             amount_msat: 11_239_000,
-            ..build_route(2)
+            ..build_circuit(2)
         };
-        let addition = build_add(htlc_id, route.amount_msat, INCOMING_EXPIRY, ());
+        let addition = build_add(htlc_id, circuit.amount_msat, INCOMING_EXPIRY, ());
         testbed.receive_update(1, addition).unwrap();
-        (testbed.submit(1, Operation::RouteHtlc { htlc_id, route })).unwrap();
-        (testbed.send_update(2, build_forward(htlc_id, route))).map_err(|error| error.get_rule())
+        (testbed.submit(1, Operation::RouteHtlc { htlc_id, circuit })).unwrap();
+        (testbed.send_update(2, build_forward(htlc_id, circuit))).map_err(|error| error.get_rule())
     });
     assert_eq!(results, [Ok(()), Ok(()), Err(Some(Rule::DustExposure))]);
 }

@@ -11,7 +11,7 @@ use lnquorum_testkit::script::Coordinator;
 use super::*;
 use crate::hostile_node::anchor_attacks::{Anchor, assert_broken_rule};
 
-/// The stake allows 100,000 sat. An extra output has 43 vB, and the close without it about 330.
+/// The value at risk allows 100,000 sat. An extra output has 43 vB, and the close without it about 330.
 #[test]
 fn extra_change_of_the_pool_raises_the_cap_only_by_its_weight() {
     let testbed = &mut start_with_daily_limit(RESERVE_SAT);
@@ -48,7 +48,7 @@ fn extra_change_of_the_pool_raises_the_cap_only_by_its_weight() {
 }
 
 #[test]
-fn only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake() {
+fn only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_value_at_risk() {
     let testbed = &mut start_with_outputs(&[AMOUNT_SAT; 2]);
     testbed.cluster.kill(Process::Watchtower);
     testbed.open_channel(1, build_terms(AMOUNT_MSAT)).unwrap();

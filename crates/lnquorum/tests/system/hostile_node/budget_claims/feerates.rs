@@ -31,7 +31,9 @@ fn forward_is_claimed_on_a_commitment_that_the_peer_has_filled() {
 fn forward_is_claimed_before_the_outgoing_peer_revokes() {
     let testbed = &mut start_pending_forward();
     let (channel, node) = testbed.get_channel(2);
-    channel.hold_local(node, vec![build_fulfill(0)]).unwrap();
+    channel
+        .store_local_commitment(node, vec![build_fulfill(0)])
+        .unwrap();
     channel.revoke_local(node).unwrap();
     fill_commitment(testbed, 1);
     testbed.set_feerate(60);
@@ -104,7 +106,7 @@ fn close_below_an_overstated_estimate_pays_its_cap_at_once() {
         testbed.open_channel(1, terms).unwrap();
         open_channels(testbed, [2]);
         testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-        testbed.forward_htlc(build_route(2)).unwrap();
+        testbed.forward_htlc(build_circuit(2)).unwrap();
         testbed.fulfill_forward().unwrap();
         fill_commitment(testbed, 1);
         set_feerates(testbed, 60, estimate_sat_per_vb);
@@ -225,15 +227,22 @@ fn forward_is_timed_out_on_a_late_commitment_of_the_peer_at_any_estimate() {
             let testbed = &mut start_with_outputs(&[BUDGET_SAT; 2]);
             open_channels(testbed, [1, 2]);
             testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-            let mut route = build_route(2);
-            route.amount_msat = FORWARD_SAT * 1000;
-            testbed.forward_htlc(route).unwrap();
+            let mut circuit = build_circuit(2);
+            circuit.amount_msat = FORWARD_SAT * 1000;
+            testbed.forward_htlc(circuit).unwrap();
             if has_decoy {
-                (route.ticket, route.amount_msat) = (1, 5_000_000);
-                let addition = build_add(0, route.amount_msat, OUTGOING_EXPIRY + 34, ());
+                (circuit.offer_id, circuit.amount_msat) = (1, 5_000_000);
+                let addition = build_add(0, circuit.amount_msat, OUTGOING_EXPIRY + 34, ());
                 testbed.receive_update(1, addition).unwrap();
-                (testbed.submit(1, Operation::RouteHtlc { htlc_id: 1, route })).unwrap();
-                testbed.send_update(2, build_forward(0, route)).unwrap();
+                (testbed.submit(
+                    1,
+                    Operation::RouteHtlc {
+                        htlc_id: 1,
+                        circuit,
+                    },
+                ))
+                .unwrap();
+                testbed.send_update(2, build_forward(0, circuit)).unwrap();
             }
             testbed.cluster.kill(Process::Watchtower);
             set_feerates(testbed, 2, estimate_sat_per_vb);
@@ -342,13 +351,13 @@ fn htlc_is_claimed_if_the_commitment_confirms_without_its_anchor_spend() {
     });
 }
 
-/// The close costs 53% of the forward, which exceeds its budget. Half of the channel's stake covers that.
+/// The close costs 53% of the forward, which exceeds its budget. Half of the channel's value at risk covers that.
 fn start_close_above_the_budget(daily_fee_limit_sat: u64) -> Testbed {
     let mut testbed = start_with_daily_limit(daily_fee_limit_sat);
     deposit_outputs(&mut testbed, &[BUDGET_SAT; 2]);
     open_channels(&mut testbed, [1, 2]);
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.forward_htlc(build_circuit(2)).unwrap();
     testbed.fulfill_forward().unwrap();
     fill_commitment(&mut testbed, 1);
     set_feerates(&testbed, 100, 100);

@@ -59,7 +59,7 @@ fn start_forward(terms: ChannelOptions, values_sat: &[u64]) -> Testbed {
         testbed.open_channel(slot, terms).unwrap();
     }
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.forward_htlc(build_circuit(2)).unwrap();
     testbed
 }
 

@@ -31,6 +31,6 @@ define_mutations! {
     pool_first: feerates::pool_pays_for_a_close_only_after_it_has_missed_a_block_at_the_cap_of_its_budget, "left != right";
     estimate_abandons_budget: feerates::close_below_an_overstated_estimate_pays_its_cap_at_once, "slot 1 has an HTLC";
     no_preemption: pool_rules::urgent_claim_frees_an_output_that_closes_with_distant_deadlines_hold, "slot 1 has an HTLC";
-    change_is_fee_output: device_rules::only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake, "the change pays another account";
-    budget_feerate_cap: device_rules::only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_stake, "ClaimFee";
+    change_is_fee_output: device_rules::only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_value_at_risk, "the change pays another account";
+    budget_feerate_cap: device_rules::only_a_watchtower_spends_fee_outputs_and_for_at_most_half_of_the_value_at_risk, "ClaimFee";
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_client::{Client, ClosedRecords, SignedClose};
-use lnquorum_ledger::{Follower, FollowerConfig};
+use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::fee_outputs::MIN_FEE_OUTPUT_SAT;
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
@@ -54,9 +54,9 @@ fn budget_that_is_admitted_after_the_record_of_the_close_pays() {
     let testbed = &mut start_with_outputs(&[50_330; 2]);
     open_channels(testbed, [1, 2]);
     (testbed.receive_update(1, build_add(0, 100_000_000, INCOMING_EXPIRY, ()))).unwrap();
-    let mut route = build_route(2);
-    route.amount_msat = 100_000_000;
-    testbed.forward_htlc(route).unwrap();
+    let mut circuit = build_circuit(2);
+    circuit.amount_msat = 100_000_000;
+    testbed.forward_htlc(circuit).unwrap();
     deposit_outputs(testbed, &[BUDGET_SAT]);
     set_feerates(testbed, 130, 130);
     testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
@@ -144,14 +144,15 @@ fn pending_admission_counts_only_with_a_quorum_of_statements() {
             .unwrap();
         let result = testbed.runtime.block_on(async {
             let client = Client::connect(&directory).await.unwrap();
-            let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-            let follower = Follower::start(testbed.ledger.get_rpc().clone(), config);
+            let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+            let chain_tracker = ChainTracker::start(testbed.ledger.get_rpc().clone(), config);
             let record = Backend::read_record(&client, 1).await.unwrap();
-            follower.watch_outpoint(testbed.get_funding_outpoint(1));
-            follower.wait_until_synced().await;
+            chain_tracker.watch_outpoint(testbed.get_funding_outpoint(1));
+            chain_tracker.wait_until_synced().await;
             let step = step.signed;
             let backend = Arc::new(LyingVoterBackend { client, step });
-            let (onchain, _) = OnChain::start(backend, follower, OnChainConfig::for_watchtower());
+            let (onchain, _) =
+                OnChain::start(backend, chain_tracker, OnChainConfig::for_watchtower());
             onchain.update_state(record.state);
             onchain.add_preimage(1, Some(0), build_preimage(0));
             onchain.force_close(1).await
@@ -175,12 +176,12 @@ fn budget_pays_for_either_unrevoked_commitment() {
             .unwrap();
         open_channels(testbed, [2]);
         testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-        testbed.forward_htlc(build_route(2)).unwrap();
+        testbed.forward_htlc(build_circuit(2)).unwrap();
         testbed.fulfill_forward().unwrap();
         let (channel, node) = testbed.get_channel(1);
         channel.sign_remote(node, vec![build_fulfill(0)]).unwrap();
         channel.store_remote_secret(node).unwrap();
-        channel.hold_local(node, Vec::new()).unwrap();
+        channel.store_local_commitment(node, Vec::new()).unwrap();
         let state = node.get_state(1).unwrap();
         let certificate =
             node.certify_close(state.get_local_commitment(state.revoked_count).unwrap());
@@ -209,14 +210,14 @@ fn budget_pays_for_either_unrevoked_commitment() {
 }
 
 /// The peer's commitment needs no close request. Without a record of that close, the node could cancel
-/// the ticket, end the budget, and give its output to another HTLC while the anchor spend holds it.
+/// the offer id, end the budget, and give its output to another HTLC while the anchor spend holds it.
 #[test]
 fn budget_that_pays_for_the_peers_commitment_cannot_end() {
     let testbed = &mut start_with_outputs(&[BUDGET_SAT; 2]);
     open_channels(testbed, [1]);
     testbed.open_channel(2, ChannelOptions::default()).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    testbed.route_htlc(build_route(2)).unwrap();
+    testbed.route_htlc(build_circuit(2)).unwrap();
     set_feerates(testbed, 400, 100);
     let commitment = testbed.channels[&2].peer.commitments.last().unwrap();
     assert!(testbed.broadcast_transaction(&commitment.transaction));
@@ -224,16 +225,16 @@ fn budget_that_pays_for_the_peers_commitment_cannot_end() {
     testbed.wait_for_watchtower_pass();
     let state = testbed.node.get_state(1).unwrap();
     let budget = state
-        .iter_admitted_budgets(0, Some(build_route(2)))
+        .iter_admitted_budgets(0, Some(build_circuit(2)))
         .next()
         .unwrap();
     assert!(testbed.get_spend(budget.outputs[0].outpoint).is_some());
 
     let error = testbed
-        .send_update(2, build_forward(0, build_route(2)))
+        .send_update(2, build_forward(0, build_circuit(2)))
         .unwrap_err();
     assert!(matches!(error, ScriptError::Refused(_)), "{error}");
-    testbed.submit(2, Operation::CancelTicket(0)).unwrap();
+    testbed.submit(2, Operation::CancelOfferId(0)).unwrap();
     let votes = testbed
         .node
         .collect_end_statements(1, budget.id)
@@ -280,7 +281,7 @@ fn forward_with_a_budget_that_the_watchtower_has_not_read_is_not_signed() {
     open_channels(testbed, [1, 2]);
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
     testbed.node.maintains_budgets = false;
-    testbed.route_htlc(build_route(2)).unwrap();
+    testbed.route_htlc(build_circuit(2)).unwrap();
     let outputs = testbed.node.list_free_outputs();
     let admit_output = |testbed: &mut Testbed, target, index: usize| {
         let id = (testbed.node).request_budget(1, target, vec![outputs[index]]);
@@ -288,7 +289,7 @@ fn forward_with_a_budget_that_the_watchtower_has_not_read_is_not_signed() {
     };
     admit_output(testbed, BudgetTarget::Incoming { htlc_id: 0 }, 1);
     admit_output(testbed, BudgetTarget::Outgoing { htlc_id: 0 }, 0);
-    let offer = testbed.send_update(2, build_forward(0, build_route(2)));
+    let offer = testbed.send_update(2, build_forward(0, build_circuit(2)));
     assert!(offer.unwrap_err().to_string().contains("a share of"));
 
     testbed.set_feerate(50);

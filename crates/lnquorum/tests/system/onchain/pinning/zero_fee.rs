@@ -149,9 +149,9 @@ async fn the_node_confirms_its_commitment_without_a_watchtower_and_two_devices()
     testbed.check_final_balance(2 * PUSH_SAT, 8_000).await;
 }
 
-/// Our balance on the incoming channel is 0, so the HTLC is its whole stake.
+/// Our balance on the incoming channel is 0, so the HTLC is its whole value at risk.
 #[tokio::test(flavor = "multi_thread")]
-async fn node_counts_the_stake_of_a_paid_forward_after_an_outage() {
+async fn node_counts_the_value_at_risk_of_a_paid_forward_after_an_outage() {
     let mut testbed = start_testbed(1).await;
     let fixture = &mut testbed.fixture;
     let request_id = fixture.allocate_id();

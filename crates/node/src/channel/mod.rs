@@ -136,7 +136,7 @@ impl ChannelTask {
         let mut task = Self::new(node, handle, step_metadata.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
         task.drop_outdated_instructions();
-        task.restore_onions();
+        task.restore_onion_tags();
         task.restore_funding_plan();
         if is_close_requested(&task.node, task.handle.slot, false) {
             task.begin_shutdown();
@@ -356,6 +356,9 @@ impl ChannelTask {
             self.first_received_htlc_id = get_channel(&resumed.state).next_remote_htlc_id;
         }
         self.set_state(resumed.state);
+        if self.is_unrebuilt {
+            self.drop_used_failure_keys();
+        }
         self.report_stored_outcomes();
         self.needs_resume = false;
         self.mark_rebuilt();

@@ -114,13 +114,17 @@ impl OnionReader<'_> {
 }
 
 impl ChannelTask {
-    /// Restores the tags that the history may lack, and drops the keys that an earlier process may have
-    /// used for a failure whose reason is lost. No peer may be connected yet.
-    pub(super) fn restore_onions(&mut self) {
-        let onions = &mut self.step_metadata.onions;
-        for pending in &onions.tags {
+    /// Restores the tags that the history may lack. No peer may be connected yet.
+    pub(super) fn restore_onion_tags(&self) {
+        for pending in &self.step_metadata.onions.tags {
             self.node.replay_log.insert_tag(pending.tag);
         }
+    }
+
+    /// Drops the keys that an earlier process may have used for a failure whose reason is lost. The slot must be
+    /// resumed, because that process may have sent the failure before it logged the step's certificate.
+    pub(super) fn drop_used_failure_keys(&mut self) {
+        let onions = &mut self.step_metadata.onions;
         for live in &get_channel(&self.state).htlcs {
             let htlc_id = live.htlc.id;
             if live.htlc.offerer == Side::Remote

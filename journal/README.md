@@ -104,6 +104,8 @@ Each entry records one decision, with the options and figures of its time. The [
 
 - [How the benchmark measures and checks](benchmark-method.md)
 - [Where the time goes](where-the-time-goes.md)
+- [4,000 arrivals a second on separate machines](separate-machines.md)
+- [Figures that the manual no longer has](earlier-figures.md)
 - [The baseline](baseline.md)
 - [Capacity on separate machines, with merged steps](capacity.md)
 - [The cost of an update: memory, overhead and overload](cost-of-an-update.md)

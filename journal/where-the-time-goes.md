@@ -2,6 +2,8 @@
 
 **The main job waits for the network, and is within 1.5 times its limit. At 100,000 channels the machine computes, and misses the target by a factor of four.**
 
+These are the first runs. The tables after the speed work are in [the rest of a step's overhead](step-overhead.md), for the main job, and in [separate machines](separate-machines.md#where-a-steps-time-goes), for the scale target.
+
 Both runs are of `929d59f9`, with the whole cluster on one idle machine with 32 AMD EPYC vCPUs, so a "machine" below is a process. Each is one run that passed its history check.
 Stages and CPU use cover seconds 8 to 28 of the load, and include the cost of logging them.
 

@@ -106,6 +106,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Where the time goes](where-the-time-goes.md)
 - [4,000 arrivals a second on separate machines](separate-machines.md)
 - [Figures that the manual no longer has](earlier-figures.md)
+- [Standard names](standard-names.md)
 - [The baseline](baseline.md)
 - [Capacity on separate machines, with merged steps](capacity.md)
 - [The cost of an update: memory, overhead and overload](cost-of-an-update.md)

@@ -129,3 +129,5 @@ At `076c3c2f`, seeds 100000 to 101499 took 163 s on 32 cores, so 20,000 would ta
 |---|---|---|
 | 100949 | A channel is not usable at the end. | An error of the simulation. Peer 1 had left a fenced host for the other. Both hosts then crashed, only the first restarted, and the peer kept dialing the second. It now tries the other address; `RestartWithSplitPeers` is the directed run. Two first guesses were wrong: the fenced epoch was the lower one, and "the client is shut down" came from tasks of crashed processes, which outlive them only in the simulation. |
 | 101167 | `BuildFunding` returned `InvalidArgument`: "slot 6 is not reserved". | The gateway had answered `NewChannel`, and crashed before a voter had the certificate. Its successor had the reservation only as a pending step, and refused before it had finished it. That is fixed for every call that reads a state without the lock of its slot. |
+
+The patch of the reverted fixes applies to `13ad014c`, which is before the [renames](standard-names.md).

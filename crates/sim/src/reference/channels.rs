@@ -1,6 +1,6 @@
 //! Which channels exist, and which have a reason to close.
 
-use bitcoin::{OutPoint, ScriptBuf, Transaction};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, Txid};
 
 use super::{Answer, Chain, ChannelKey, Direction, Model, Subject, format_key};
 use crate::{Property, Violation};
@@ -19,6 +19,8 @@ pub(super) struct Channel {
     allows_commitment: bool,
     /// Whether the peer has broadcast a commitment that it had revoked.
     pub is_breached: bool,
+    /// The revoked commitments that the peer has broadcast.
+    pub revoked_txids: Vec<Txid>,
     /// Whether the ledger has accepted a spend of an HTLC by the peer.
     pub has_peer_claim: bool,
     /// The last height at which the node and the peer could not update it.
@@ -32,6 +34,7 @@ impl Model {
             has_close_reason: false,
             allows_commitment: false,
             is_breached: false,
+            revoked_txids: Vec::new(),
             has_peer_claim: false,
             unreachable_height: None,
         });
@@ -58,8 +61,11 @@ impl Model {
         (self.channels.entry(key)).and_modify(|channel| channel.allows_commitment = true);
     }
 
-    pub fn record_breach(&mut self, key: ChannelKey) {
-        (self.channels.entry(key)).and_modify(|channel| channel.is_breached = true);
+    pub fn record_breach(&mut self, key: ChannelKey, txid: Txid) {
+        self.channels.entry(key).and_modify(|channel| {
+            channel.is_breached = true;
+            channel.revoked_txids.push(txid);
+        });
     }
 
     pub fn record_peer_claim(&mut self, key: ChannelKey) {

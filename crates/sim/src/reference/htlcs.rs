@@ -32,6 +32,8 @@ pub(super) struct Htlc {
     pub added_at: u64,
     /// When its receiver first sent the preimage.
     pub fulfilled_at: Option<u64>,
+    /// Whether the node has sent `revoke_and_ack` on the channel since `fulfilled_at`.
+    is_fulfillment_acknowledged: bool,
     /// Whether the receiver's last message on it was a failure.
     pub is_failed: bool,
     /// Whether no unrevoked commitment has it.
@@ -67,6 +69,7 @@ impl Model {
             terms,
             added_at,
             fulfilled_at: None,
+            is_fulfillment_acknowledged: false,
             is_failed: false,
             is_ended: false,
         });
@@ -107,6 +110,13 @@ impl Model {
             !self.late_parts_msat.contains(&terms.amount_msat),
             format_args!("the node fulfilled a part of {name} that it had no time to claim"),
         )
+    }
+
+    /// Records the node's `revoke_and_ack` on `channel`.
+    pub fn record_node_revocation(&mut self, channel: ChannelKey) {
+        for htlc in self.htlcs.iter_mut().filter(|htlc| htlc.channel == channel) {
+            htlc.is_fulfillment_acknowledged = htlc.fulfilled_at.is_some();
+        }
     }
 
     /// Records that `channel` is idle, with only the HTLCs `pending`.
@@ -157,6 +167,7 @@ impl Model {
             Some(_) if self.channels[&htlc.channel].is_breached => return Outcome::Breached,
             Some(_) if self.is_claimed(chain, htlc) => true,
             Some(output) if chain.find_spending_input(output).is_some_and(is_timeout) => false,
+            None if self.is_fulfillment_void(chain, htlc) => false,
             // Any other output is a balance that has the same value.
             _ => htlc.fulfilled_at.is_some() && !htlc.is_failed,
         };
@@ -167,6 +178,16 @@ impl Model {
             false if is_punished => Outcome::Breached,
             false => Outcome::Unpaid,
         }
+    }
+
+    /// Tells whether a revoked commitment closed the channel of the outgoing `htlc`, whose fulfillment
+    /// the node never acknowledged. No balance of that commitment can include the payment.
+    fn is_fulfillment_void(&self, chain: &Chain, htlc: &Htlc) -> bool {
+        let channel = &self.channels[&htlc.channel];
+        htlc.direction == Direction::Outgoing
+            && !htlc.is_fulfillment_acknowledged
+            && (chain.find_spend(channel.funding_outpoint))
+                .is_some_and(|(close, _)| channel.revoked_txids.contains(&close.compute_txid()))
     }
 
     /// Tells whether the preimage of `htlc` was in a message or a claim of it.

@@ -98,6 +98,32 @@ fn paid_forward_needs_its_incoming_htlc() {
 }
 
 #[test]
+fn breach_voids_only_an_unacknowledged_fulfillment() {
+    let mut close = build_spend(get_funding_outpoint(1), [0; 32]);
+    close.output[0].value = Amount::from_sat(1);
+    let (close_txid, unconfirmed_txid) = (close.compute_txid(), bitcoin::Txid::all_zeros());
+    let chain = Chain::from_iter([(close, 1)]);
+    for (revoked_txid, is_acknowledged, is_paid) in [
+        (close_txid, false, false),
+        (close_txid, true, true),
+        (unconfirmed_txid, false, true),
+    ] {
+        let mut model = build_model(Purpose::Forward, [Direction::Incoming, Direction::Outgoing]);
+        model.record_node_revocation(CHANNELS[1]);
+        (model.remove_htlc(CHANNELS[1], Direction::Outgoing, 0, false)).unwrap();
+        if is_acknowledged {
+            model.record_node_revocation(CHANNELS[1]);
+        }
+        model.record_breach(CHANNELS[1], revoked_txid);
+        assert_eq!(model.check_claim_deadlines(&chain, 0).is_err(), is_paid);
+        assert_eq!(
+            find_broken_property(&model, &chain),
+            is_paid.then_some(Property::Balance)
+        );
+    }
+}
+
+#[test]
 fn failed_payment_pays_nothing() {
     let purpose = Purpose::Payment {
         amount_msat: 2 * PART_MSAT,

@@ -45,8 +45,8 @@ fn record_event(
             kind: TransactionKind::Commitment {
                 is_revoked: true, ..
             },
-            ..
-        } => model.record_breach(key),
+            txid,
+        } => model.record_breach(key, txid),
         ChannelEvent::TransactionAccepted {
             kind: TransactionKind::HtlcClaim,
             ..
@@ -79,6 +79,10 @@ fn record_message(
         Message::UpdateFailHtlc(removal) => model.remove_htlc(key, removed, removal.id, true),
         Message::UpdateFailMalformedHtlc(removal) => {
             model.remove_htlc(key, removed, removal.id, true)
+        }
+        Message::RevokeAndAck(_) if sender == Side::Remote => {
+            model.record_node_revocation(key);
+            Ok(())
         }
         _ => Ok(()),
     }

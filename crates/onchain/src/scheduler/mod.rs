@@ -103,6 +103,8 @@ struct ResolutionTask {
     waiters: Vec<oneshot::Sender<CloseResult>>,
     status: Option<ResolutionStatus>,
     abandoned_value_at_risk_sat: Option<u64>,
+    /// Whether the record has gained an offered HTLC since the start of the last pass.
+    has_unreported_offer: bool,
     /// Whether the channel is resolved too deeply for a reorganization.
     is_final: bool,
 }
@@ -156,7 +158,7 @@ impl Scheduler {
         let mut table = self.table.lock();
         let is_new = !table.entries.contains_key(&slot);
         let is_changed = match table.entries.get_mut(&slot) {
-            Some(entry) => entry.merge_record(record),
+            Some(entry) => entry.update_record(record),
             None => {
                 self.chain_tracker
                     .watch_funding(funding_outpoint, min_funding_height);
@@ -365,6 +367,25 @@ impl Table {
 }
 
 impl Entry {
+    /// Merges `record`, and returns whether the entry changed. If that adds an offered HTLC to a closing
+    /// channel, the task needs another pass, because only a pass reports the outcome of that HTLC.
+    fn update_record(&mut self, record: ChannelRecord) -> bool {
+        let collect_offer_ids = |record: &ChannelRecord| {
+            BTreeSet::from_iter(record.list_offered_htlcs().map(|offered| offered.offer_id))
+        };
+        let known_offer_ids = self.task.is_some().then(|| collect_offer_ids(&self.record));
+        let is_changed = self.merge_record(record);
+        if let (Some(task), Some(known_offer_ids)) = (&mut self.task, known_offer_ids)
+            && !collect_offer_ids(&self.record).is_subset(&known_offer_ids)
+        {
+            task.has_unreported_offer = true;
+            if std::mem::take(&mut task.is_final) {
+                task.cache = Some(PassCache::default());
+            }
+        }
+        is_changed
+    }
+
     /// Keeps the later state, the pending steps that may follow it, and the versions of ballots.
     /// Returns whether any of them changed.
     fn merge_record(&mut self, mut record: ChannelRecord) -> bool {
@@ -411,6 +432,7 @@ impl ResolutionTask {
             waiters: Vec::new(),
             status: None,
             abandoned_value_at_risk_sat: None,
+            has_unreported_offer: false,
             is_final: false,
         }
     }

@@ -153,7 +153,7 @@ impl Scheduler {
             let Some(mut cache) = task.cache.take() else {
                 continue;
             };
-            task.is_due = false;
+            (task.is_due, task.has_unreported_offer) = (false, false);
             let (scheduler, reason, waiters) =
                 (self.clone(), task.reason, std::mem::take(&mut task.waiters));
             passes.spawn(async move {
@@ -207,9 +207,10 @@ impl Scheduler {
                 None
             }
             Ok(progress) => {
-                (task.retry_delay, task.is_final) = (MIN_RETRY_DELAY, progress.is_final);
+                task.retry_delay = MIN_RETRY_DELAY;
+                task.is_final = progress.is_final && !task.has_unreported_offer;
                 task.failure_count = 0;
-                if progress.is_final {
+                if task.is_final {
                     // The outpoint stays watched, so that a restart finds its spend in the index.
                     task.cache = None;
                     task.waiters

@@ -7,18 +7,22 @@ use bitcoin::Transaction;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClosedRecords, SignedClose};
 use lnquorum_ledger::{ChainTracker, ChainTrackerConfig};
-use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
-use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
-use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{
-    Backing, Cluster, CoordinatorSignature, Limits, Operation, SignedStep, Slot, Step, StepHeader,
-    Update, VoterIndex,
+use lnquorum_onchain::{
+    Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError, OnChainEvent,
 };
-use lnquorum_setup::Name;
+use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
+use lnquorum_protocol::spend::{Account, SpendRequest};
+use lnquorum_protocol::{
+    Backing, CertifiedState, Cluster, CoordinatorSignature, Limits, LocalUpdate, OfferId,
+    Operation, SignedStep, Slot, Step, StepHeader, Update, VoterIndex,
+};
+use lnquorum_setup::{CoordinatorDirectory, Name};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, PeerSeed, Resolution};
+use lnquorum_voter::IRREVOCABLE_DEPTH;
 
 use super::scenario::*;
+use crate::node::fixture::Fixture;
 
 /// Signs with the real cluster, but reports `record` instead of the voters' latest.
 struct FixedRecordBackend {
@@ -143,6 +147,70 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
         cltv_expiry: scenario.base_height + hidden.expiry_offset,
         funding: (0, Backing::DailyLimit),
     };
+    onchain.update_records([ChannelRecord {
+        pending_steps: vec![build_pending_step(&directory, &parent, addition)],
+        ..record
+    }]);
+    scenario.wait_for_claim(&closing, hidden.outgoing_sat).await;
+}
+
+/// A node that starts long after a close can finish the pending step after the resolver's final pass.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_htlc_that_appears_after_the_final_pass_is_reported_as_failed() {
+    const TICKET: OfferId = 7;
+    let fixture = Fixture::start().await;
+    let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
+    let close = format!("channel close {}", fixture.outgoing);
+    fixture.run_command(&close).await.unwrap();
+    fixture.wait_for_closing(fixture.outgoing).await;
+    let height = fixture.ledger.mine(2 * IRREVOCABLE_DEPTH).await.unwrap();
+
+    let client = fixture.connect_watchtower().await;
+    let parent = wait_until("the record", async || {
+        client.read_record(slot).await.ok()?.certified
+    })
+    .await;
+    let config = ChainTrackerConfig::for_accounts(client.cluster(), &Account::ALL);
+    let follower = ChainTracker::start(fixture.ledger.get_rpc().clone(), config);
+    let (onchain, mut events) =
+        OnChain::start(Arc::new(client), follower, OnChainConfig::for_watchtower());
+    onchain.update_state(parent.state.clone());
+    wait_until("the final pass", async || {
+        (onchain.get_resolution(slot)).filter(|status| status.is_resolved)
+    })
+    .await;
+
+    let addition = Update::Add {
+        amount_msat: 23_000_000,
+        payment_hash: [1; 32],
+        cltv_expiry: height,
+        funding: (TICKET, Backing::DailyLimit),
+    };
+    let directory = (fixture.cluster.load_coordinator(Name::Watchtower(0))).unwrap();
+    onchain.update_records([ChannelRecord {
+        pending_steps: vec![build_pending_step(&directory, &parent, addition)],
+        ..ChannelRecord::new(parent.state.clone())
+    }]);
+    wait_until("the failure of the HTLC", async || {
+        std::iter::from_fn(|| events.try_recv().ok()).find(|event| {
+            matches!(
+                event,
+                OnChainEvent::HtlcFailed {
+                    offer_id: TICKET,
+                    ..
+                }
+            )
+        })
+    })
+    .await;
+}
+
+/// Returns the step after `parent` that signs the peer's commitment with `update`. Its signature is invalid.
+fn build_pending_step(
+    directory: &CoordinatorDirectory,
+    parent: &CertifiedState,
+    update: LocalUpdate,
+) -> Arc<SignedStep> {
     let number = parent.state.channel.as_ref().unwrap().next_remote_number;
     let step = Step {
         header: StepHeader {
@@ -151,7 +219,7 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
         },
         operations: vec![Operation::SignRemote {
             number,
-            updates: vec![addition],
+            updates: vec![update],
             dropped_htlc_ids: Vec::new(),
         }],
     };
@@ -159,9 +227,5 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
         key: directory.manifest.settings.node_key,
         attestation: directory.identity.attest(&[0; 32]),
     };
-    onchain.update_records([ChannelRecord {
-        pending_steps: vec![Arc::new(SignedStep { step, signature })],
-        ..record
-    }]);
-    scenario.wait_for_claim(&closing, hidden.outgoing_sat).await;
+    Arc::new(SignedStep { step, signature })
 }

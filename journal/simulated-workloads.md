@@ -131,3 +131,7 @@ At `076c3c2f`, seeds 100000 to 101499 took 163 s on 32 cores, so 20,000 would ta
 | 101167 | `BuildFunding` returned `InvalidArgument`: "slot 6 is not reserved". | The gateway had answered `NewChannel`, and crashed before a voter had the certificate. Its successor had the reservation only as a pending step, and refused before it had finished it. That is fixed for every call that reads a state without the lock of its slot. |
 
 The patch of the reverted fixes applies to `13ad014c`, which is before the [renames](standard-names.md).
+
+## 1,500 more seeds
+
+At `5b6b8e40`, seeds 300000 to 301499 had two violations. [300663](bugs/seed_300663.md) was a stall of the product, and [300727](bugs/seed_300727.md) an error of the reference model. Both pass after their fixes; the others were not run again.

@@ -135,3 +135,12 @@ The patch of the reverted fixes applies to `13ad014c`, which is before the [rena
 ## 1,500 more seeds
 
 At `5b6b8e40`, seeds 300000 to 301499 had two violations. [300663](bugs/seed_300663.md) was a stall of the product, and [300727](bugs/seed_300727.md) an error of the reference model. Both pass after their fixes; the others were not run again.
+
+## 1,000 seeds after the renames
+
+At `2fe4fcd7`, the protocol's seeds 400000 to 400999 passed. Three of the workloads 410000 to 410999 failed, and none is diagnosed:
+
+| Seed | Violation |
+|---|---|
+| 410627 | A withdrawal was paid after its call had failed with "a later process with the node's key has taken over". A guess: the voters had already stored it, so that the successor broadcast it. |
+| 410896, 410908 | A channel closed without a reason. |
